@@ -207,7 +207,6 @@ impl Slash {
 
 /// The grounds for a [`Slash`].
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(from = "StoredEvidence", into = "StoredEvidence")]
 pub enum Evidence {
     /// The prover claimed the lease and no majority received a valid proof before its expiry.
     Expiry {
@@ -229,45 +228,4 @@ pub enum Evidence {
         /// The bad proof. Coordinators keep these bytes for good.
         proof: Blob,
     },
-}
-
-/// [`Evidence`] as history has it. A released variant cannot gain a field.
-#[derive(Serialize, Deserialize)]
-#[serde(rename = "Evidence")]
-enum StoredEvidence {
-    Expiry { claim: Bytes, term: Term, settled_at: LeaseTime },
-    Forgery { delivery: Bytes, task: Box<Task>, proof: Blob },
-    SpanForgery { delivery: Bytes, task: Box<Task>, inner: Vec<Task>, proof: Blob },
-}
-
-impl From<Evidence> for StoredEvidence {
-    fn from(evidence: Evidence) -> Self {
-        match evidence {
-            Evidence::Expiry { claim, term, settled_at } => {
-                Self::Expiry { claim, term, settled_at }
-            }
-            Evidence::Forgery { delivery, task, inner, proof } if inner.is_empty() => {
-                Self::Forgery { delivery, task, proof }
-            }
-            Evidence::Forgery { delivery, task, inner, proof } => {
-                Self::SpanForgery { delivery, task, inner, proof }
-            }
-        }
-    }
-}
-
-impl From<StoredEvidence> for Evidence {
-    fn from(stored: StoredEvidence) -> Self {
-        match stored {
-            StoredEvidence::Expiry { claim, term, settled_at } => {
-                Self::Expiry { claim, term, settled_at }
-            }
-            StoredEvidence::Forgery { delivery, task, proof } => {
-                Self::Forgery { delivery, task, inner: Vec::new(), proof }
-            }
-            StoredEvidence::SpanForgery { delivery, task, inner, proof } => {
-                Self::Forgery { delivery, task, inner, proof }
-            }
-        }
-    }
 }

@@ -2,16 +2,16 @@
 
 use bytes::Bytes;
 use coppice_market::{
-    Blob, Evidence, LeaseId, LeaseOutcome, LeaseRecord, Pot, ProvedBatch, Reason, RollupEvent,
+    Blob, LeaseId, LeaseOutcome, LeaseRecord, Pot, ProvedBatch, Reason, RollupEvent,
 };
 use coppice_proof::{BatchId, Epoch, Tree};
 use serde::{Deserialize, Serialize};
 
 use super::keys::Topic;
 use super::stored::{
-    AbandonReceiptV1, BatchRecordV1, BatchViewV1, EntryV1, LeaseRecordV1, ObjectionSummaryV1,
-    OrderRecordV1, ProvedBatchV1, ProvedInSpansV1, RollupEventV1, SlashV1, SpanLeaseV1, Stored,
-    own_proofs,
+    AbandonReceiptV1, BatchRecordV1, BatchViewV1, EntryV1, EvidenceV1, LeaseRecordV1,
+    ObjectionSummaryV1, OrderRecordV1, ProvedBatchV1, ProvedInSpansV1, RollupEventV1, SlashV1,
+    SpanLeaseV1, Stored, own_proofs,
 };
 use crate::storage::artifact::Artifact;
 
@@ -188,8 +188,10 @@ impl Record {
     pub(super) fn artifact(&self) -> Option<(Artifact, Vec<Blob>)> {
         match self {
             Record::Slash { slash, .. } => match slash.evidence {
-                Evidence::Forgery { proof, .. } => Some((Artifact::Forgery(proof), vec![proof])),
-                Evidence::Expiry { .. } => None,
+                EvidenceV1::Forgery { proof, .. } | EvidenceV1::SpanForgery { proof, .. } => {
+                    Some((Artifact::Forgery(proof), vec![proof]))
+                }
+                EvidenceV1::Expiry { .. } => None,
             },
             _ => self.proved().map(|it| (Artifact::FinalProof(it.batch), blobs_of(&it))),
         }

@@ -10,6 +10,7 @@
 use std::collections::BTreeMap;
 use std::iter::once;
 
+use bytes::Bytes;
 use coppice_market::{
     AbandonReceipt, Abandonment, AcceptedProof, Admission, Amount, BatchChange, BatchRecord,
     BatchView, Blob, Entry, Evidence, Failing, FailureCause, FailureReason, Finality, LeaseId,
@@ -18,7 +19,7 @@ use coppice_market::{
 };
 use coppice_proof::{
     Address, BatchId, Depth, Digest, Epoch, MachineName, Position, Profile, ProofId, Sequence,
-    State, Tree,
+    State, Task, Tree,
 };
 use serde::{Deserialize, Serialize};
 
@@ -273,7 +274,44 @@ pub(super) struct SlashV1 {
     pub(super) amount: Amount,
     pub(super) time: Timestamp,
     pub(super) corrected_time: Option<Timestamp>,
-    pub(super) evidence: Evidence,
+    pub(super) evidence: EvidenceV1,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) enum EvidenceV1 {
+    Expiry { claim: Bytes, term: Term, settled_at: LeaseTime },
+    Forgery { delivery: Bytes, task: Box<Task>, proof: Blob },
+    SpanForgery { delivery: Bytes, task: Box<Task>, inner: Vec<Task>, proof: Blob },
+}
+
+impl Stored<Evidence> for EvidenceV1 {
+    fn store(live: Evidence) -> Self {
+        match live {
+            Evidence::Expiry { claim, term, settled_at } => {
+                Self::Expiry { claim, term, settled_at }
+            }
+            Evidence::Forgery { delivery, task, inner, proof } if inner.is_empty() => {
+                Self::Forgery { delivery, task, proof }
+            }
+            Evidence::Forgery { delivery, task, inner, proof } => {
+                Self::SpanForgery { delivery, task, inner, proof }
+            }
+        }
+    }
+
+    fn load(self) -> Evidence {
+        match self {
+            Self::Expiry { claim, term, settled_at } => {
+                Evidence::Expiry { claim, term, settled_at }
+            }
+            Self::Forgery { delivery, task, proof } => {
+                Evidence::Forgery { delivery, task, inner: Vec::new(), proof }
+            }
+            Self::SpanForgery { delivery, task, inner, proof } => {
+                Evidence::Forgery { delivery, task, inner, proof }
+            }
+        }
+    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
