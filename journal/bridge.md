@@ -121,8 +121,7 @@ on a busy machine. None broke a promise about money. The first 40, which are the
 Two of the 100 stood still for 8 s beside a sound majority.
 
 - **300000057 was the bridge's.** A node that needed its operator's word said only that it lacked a sheet, so nobody gave the word. It now says both.
-- **300000069 is open.** No node was barred. A leader's path began to drop long packets just before a partition healed, and 8 s later only one follower had given it up.
-  [Such a leader](long-pings.md) has cost up to 8.2 s without a bridge too. The cause was not traced.
+- **300000069 was not the bridge's.** A leader's path dropped long packets, and [it did not notice that of followers that waited for snapshots](long-pings.md).
 
 Three planted bugs were caught: one member's word credits a deposit (seed 300000002), a market that lacks the latest sheet serves (300000028),
 and a restart clears the bar (a test of its own).

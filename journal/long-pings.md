@@ -24,4 +24,9 @@ In three runs on five real coordinators, payments paused for 6.5 to 8.2 s, and t
 **A wrong guess.** Any answer in the log's lane seemed to show that it was sound. But an empty append passes, and so does the refusal of a short one that has overtaken the lost one.
 Seed 170000013 of the simulation then stood still for over 8 s. Only entries that the follower takes count.
 
+**Snapshots were overlooked.** In seed 300000069 a leader of seven had a bare majority, and its path narrowed 1.6 s before the partition healed. One follower missed a long append and was given up.
+Two went on taking short ones. The three that returned needed snapshots, so no append to them failed, and they got heartbeats. Nothing was committed, and nobody could be elected.
+Now a long ping goes before each snapshot, and a follower that misses it is stuck at once. That costs a snapshot one round trip and 10 KiB. It is sent even so, since the line may only be jammed.
+Two other ways were argued. Lost pieces could count as failures, but where the transport notices no silence the second comes after 20 s. Pings could go beside the transfer, but on a thin line they would compete with it.
+
 **Tests.** `crates/consensus/tests/cluster/long_packets.rs`, and the simulation's seeds from 170000000.

@@ -70,8 +70,16 @@ pub(super) struct Network {
     pub(super) snapshots: Snapshots,
     /// Those who left the last append to them unanswered.
     pub(super) silent: Arc<Mutex<BTreeSet<NodeId>>>,
-    /// For each follower, the first and the last failure of the log's lane since the follower last took entries.
-    pub(super) failures: Arc<Mutex<BTreeMap<NodeId, (Instant, Instant)>>>,
+    /// Those whom long messages have failed to reach since they last took entries.
+    pub(super) failures: Arc<Mutex<BTreeMap<NodeId, Failure>>>,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Failure {
+    /// It may be one accident.
+    Since(Instant),
+    /// The follower gets no heartbeat until it has answered a long ping.
+    Stuck,
 }
 
 impl RaftNetworkFactory<Types> for Network {
@@ -113,7 +121,11 @@ impl Link {
         if matches!(answer, Err(Refusal::Unreachable)) {
             self.network.silent.lock().insert(id);
             if is_log {
-                self.network.failures.lock().entry(id).or_insert((now, now)).1 = now;
+                let mut failures = self.network.failures.lock();
+                let failure = failures.entry(id).or_insert(Failure::Since(now));
+                if matches!(*failure, Failure::Since(first) if now - first >= STUCK_AFTER) {
+                    *failure = Failure::Stuck;
+                }
             }
         } else if has_entries && answer.is_ok() {
             self.network.failures.lock().remove(&id);
@@ -142,20 +154,35 @@ impl Link {
     }
 
     /// Heartbeats and probes are short, and may pass where no entry does. So a follower whose entries are
-    /// stuck is in earshot only once it has answered a long ping. That queues behind no entries, and has
-    /// the time that it takes on the thinnest line, so a line that is only slow passes.
+    /// stuck is in earshot only once it has answered a long ping.
     async fn check_long_packets_pass(&self) -> Sent<()> {
-        let (Network { peers, failures, .. }, id) = (&self.network, self.to.id);
-        if failures.lock().get(&id).is_none_or(|&(first, last)| last - first < STUCK_AFTER) {
+        let (failures, id) = (&self.network.failures, self.to.id);
+        if failures.lock().get(&id) != Some(&Failure::Stuck) {
             return Ok(());
         }
-        let patience = CONTROL_TIMEOUT + TIME_PER_BYTE * LONG_PING_BYTES as u32;
-        let answer = peers.ask_in(Lane::Control, &self.to, &Request::long_ping(), patience).await;
-        if matches!(answer, Err(Refusal::Unreachable)) {
-            return sent(answer);
+        if !self.answers_long_ping().await {
+            return sent(Err(Refusal::Unreachable));
         }
         failures.lock().remove(&id);
         Ok(())
+    }
+
+    /// The ping queues behind no entries, and has the time that it takes on the thinnest line, so a line
+    /// that is only slow passes.
+    async fn answers_long_ping(&self) -> bool {
+        let (peers, ping) = (&self.network.peers, Request::long_ping());
+        let patience = CONTROL_TIMEOUT + TIME_PER_BYTE * LONG_PING_BYTES as u32;
+        let answer = peers.ask_in::<()>(Lane::Control, &self.to, &ping, patience).await;
+        !matches!(answer, Err(Refusal::Unreachable))
+    }
+
+    /// A follower that waits for a snapshot is sent no appends that could fail, and a piece may rightly take
+    /// minutes. So its path is tried before the pieces fill it.
+    async fn try_path_for_snapshot(&self) {
+        if !self.answers_long_ping().await {
+            self.network.failures.lock().insert(self.to.id, Failure::Stuck);
+            self.network.silent.lock().insert(self.to.id);
+        }
     }
 
     /// A learner gets a leader's own entries only once the first of them is committed.
@@ -365,6 +392,7 @@ impl RaftNetworkV2<Types> for Link {
         let send = async {
             self.share_incarnations().await.map_err(|error| Unreachable::new(&error))?;
             let saved = snapshot.read(&meta).await.map_err(|error| Unreachable::new(&error))?;
+            self.try_path_for_snapshot().await;
             let keep_log = self.keep_log_after(meta.last_log_id);
             let installed = tokio::select! {
                 biased;

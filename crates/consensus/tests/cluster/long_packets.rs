@@ -97,3 +97,38 @@ fn lines_that_are_all_thin_and_carry_long_entries_cause_no_election() {
         assert_eq!((cluster.leader().await, cluster.status(leader).term), (leader, term));
     });
 }
+
+/// One follower takes entries, one is stuck, and two return from a partition. As in seed 300000069 of the simulation.
+#[test]
+fn a_leader_is_replaced_if_the_followers_that_it_needs_wait_for_snapshots() {
+    for longest_silence in [None, Some(3 * SECOND)] {
+        simulate(async {
+            let mut cluster = Cluster::new(5, LAN, 0);
+            (cluster.ballast, cluster.config.snapshot_after_bytes) = (COMMAND.len(), 1);
+            cluster.network.lock().longest_silence = longest_silence;
+            let cluster = cluster.launch().await;
+            let (leader, followers) = (cluster.leader().await, cluster.followers().await);
+            let (unharmed, laggards) = (followers[0], &followers[2..]);
+            laggards.iter().for_each(|it| cluster.isolate(*it));
+            sleep(5 * SECOND).await;
+            for _ in 0..60 {
+                cluster.replica(leader).propose(COMMAND.clone()).await.unwrap();
+                sleep(SECOND).await;
+            }
+
+            narrow(&cluster, leader, Way::Out, LIMITS[0]);
+            cluster.network.lock().longest_packet.remove(&(NodeId(leader), NodeId(unharmed)));
+            cluster.heal();
+            _ = cluster.replica(leader).propose(COMMAND.clone()).await;
+            sleep(15 * SECOND).await;
+            let answer = cluster.replica(unharmed).propose(COMMAND.clone()).await;
+            assert!(answer.is_ok(), "{:#?}", cluster.statuses());
+
+            cluster.network.lock().longest_packet.clear();
+            cluster.settle().await;
+            for laggard in laggards {
+                assert!(*cluster.running[laggard].journal.installs.lock() > 0);
+            }
+        });
+    }
+}
