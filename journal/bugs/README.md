@@ -327,6 +327,7 @@ The outside cases that they name were scripts for real processes. Commit `388aef
 
 ## Slashes
 
+- [A staller was excused, and the simulation saw no ground](staller-excused-after-a-rollback.md)
 - [A stalled span can be made good with one merge](span-made-good-by-one-merge.md)
 - [A give-back that all had in the free time was slashed](give-back-overtakes-its-receipts.md)
 - [A daemon claimed more jobs than it could run](more-slots-than-threads.md)
