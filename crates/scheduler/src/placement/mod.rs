@@ -15,7 +15,6 @@
 //! | a merge with time to spare | one of about the usual pace, by lot |
 //! | a job's third offer, and later ones | the best of a few by lot, so that no owner holds every copy |
 
-mod openings;
 mod price;
 mod trials;
 mod widening;
@@ -26,14 +25,13 @@ use crate::batch::{Batch, Job, Need, Place};
 use crate::calendar::Calendar;
 use crate::fleet::Scored;
 use crate::forecast::Forecast;
-use crate::idle::Idle;
+use crate::idle::{Idle, LEAST_WIDTH};
 use crate::reserve::Reserve;
 use crate::room::{Room, Taking, Vacancy};
 use crate::shape::Shape;
 use crate::shares::Shares;
 use crate::{MachineId, Purpose, Ratio, race};
 
-use openings::{has_queue, idle_for};
 pub(crate) use widening::widen;
 
 pub(crate) enum Decision {
@@ -82,6 +80,38 @@ pub(crate) fn decide(
         }
     }
     None
+}
+
+/// Whether batches wait behind each other. Otherwise spans find room again by themselves, and no slot should idle for that.
+fn has_queue(forecast: Forecast<'_>, shares: &Shares) -> bool {
+    shares.waiting_rollups() > 1 || forecast.rollup.waiting.len() > 1
+}
+
+/// The idle machines that are open to the job at this `place`.
+///
+/// Where jobs queue, each gap that they take at once comes free as a gap again, and in the end no span fits anywhere.
+/// So a job with many neighbours waits for room for a span, if the fleet is so large that it comes soon.
+fn idle_for<'a>(
+    forecast: Forecast<'a>,
+    shares: &Shares,
+    (id, batch): (BatchId, &Batch),
+    Place { position, need, .. }: Place,
+) -> Idle<'a> {
+    let all = forecast.fleet.idle(batch.needs());
+    let Some(tiers) = forecast.tiers(batch) else { return all };
+    if forecast.is_tight(batch) || forecast.rollup.reach.is_some() {
+        return all;
+    }
+    let all = Idle { has_standby: shares.patience(id.rollup) == 0, ..all };
+    let [busy, _] = forecast.fleet.capacity(forecast.params);
+    let until_room = forecast.work(batch, position).scaled(1 << (tiers.levels - 1), 1) / busy;
+    let waits = tiers.is_usual
+        && need == Need::Machine
+        && u32::from(batch.queued[usize::from(position.level)]) >= 2 * LEAST_WIDTH
+        && until_room <= forecast.least_overhead()
+        && has_queue(forecast, shares)
+        && !shares.get(id.rollup).is_starved();
+    Idle { has_gaps: !waits, ..all }
 }
 
 /// An idle machine that may work on the batch, among the best few and a few drawn by lot. Without one
@@ -325,9 +355,7 @@ impl<'a> Candidate<'a> {
     }
 
     fn leaves_room(&self, scored: Scored) -> bool {
-        self.leaves_room_in_fleet(scored)
-            && self.leaves_room_in_reaches(scored)
-            && self.leaves_standby(scored)
+        self.leaves_room_in_fleet(scored) && self.leaves_room_in_reaches(scored)
     }
 
     fn leaves_room_in_reaches(&self, (score, machine): Scored) -> bool {
@@ -351,7 +379,7 @@ impl<'a> Candidate<'a> {
         let own = fleet.get(machine).record.pace.get().unwrap_or(score);
         let [busy, free] = fleet.capacity(params);
         let Taking { slot, others } = self.taking(score);
-        let (room, free) = (self.room.rounded_to(slot), free + self.lent() - others);
+        let (room, free) = (self.room.rounded_to(slot), free - others);
         room.max(self.reserve).min(busy + others) == Ratio::ZERO
             || fleet.usual_pace.get().is_some_and(|pace| own > pace * params.far_slower)
             || free > self.reserve && (room == Ratio::ZERO || free >= room + slot)

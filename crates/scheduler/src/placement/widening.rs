@@ -262,10 +262,7 @@ impl Candidate<'_> {
         };
         let singly_at = origin + forecast.path_singly(batch) + stall(batch.mean_leaf, 1);
         let excess = root_at + stall(shape.work, jobs.div_ceil(2)) - singly_at;
-        // Where its rollup's batches queue, the slots that a quicker shape wastes put off all the later ones.
-        let has_backlog = forecast.rollup.waiting.len() > 1 && !forecast.is_tight(batch);
-        let is_hurried = forecast.rollup.terms.hurry && !has_backlog;
-        let (delay, excess) = (root_at - end, excess.scaled(is_hurried.into(), 1));
+        let (delay, excess) = (root_at - end, excess.scaled(forecast.rollup.terms.hurry.into(), 1));
         Uses { delay, excess, slots: Ratio::of(held.0, singly.0.max(1)), jobs }
     }
 

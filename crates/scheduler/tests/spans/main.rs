@@ -173,29 +173,6 @@ fn a_tight_batch_finds_whole_servers_in_a_full_fleet_and_not_always_the_same() {
     assert!(servers.len() > 8, "{servers:?}");
 }
 
-#[test]
-fn a_rollup_that_is_behind_borrows_standby_and_is_gone_when_the_next_block_comes() {
-    let mut world = measured(&[(40, 8)]);
-    let mut free_between_blocks = Vec::new();
-    for second in 0..96_u16 {
-        if second % 12 == 0 {
-            world.submit("block", 32, Span::seconds(10));
-        }
-        if second % 3 == 0 {
-            world.submit("bulk", 256, Span::seconds(90));
-        }
-        world.wait(Span(1_000));
-        free_between_blocks.extend((second > 48 && second % 12 == 8).then(|| world.free_slots()));
-    }
-    assert!(free_between_blocks.iter().all(|&free| free < 32), "{free_between_blocks:?}");
-    let first = world.offers.iter().filter(|it| {
-        let is_first = it.purpose == Purpose::Prove && span_of(it).row_level() == 0;
-        it.job.batch.rollup.as_str() == "block" && is_first
-    });
-    let first = Vec::from_iter(first.copied());
-    assert!(first.len() == 32 && first.iter().all(|it| it.slots == 8), "{}", names(&first));
-}
-
 /// The world checks each offer, and the scheduler's indexes at every tick.
 #[test]
 fn uneven_trees_are_proved_whatever_fails() {
