@@ -93,11 +93,50 @@ Of the seeds 710001 to 710230 with `--servers`, 217 are feasible. Before that la
 In 570192 an outage cost a server of 32 slots so many misses that it idled for 15 minutes, while batches were late.
 Bearing with an overdue span while the budget is spent gave 6.4% for 6.6%, and was dropped. `storm.toml`'s proofs that make good stay outside the budget, or a staller could use it up for everybody.
 
+## The quarter's hard seeds, and lending standby
+
+`drills/quarter-target.toml` is late on two seeds of six, its own among them. We first blamed standby alone. But its fault cuts 30% of the *provers*, and ten of them have 40% of the slots.
+The load is 499 GPU-seconds a second, and 529 in the surge. Each row is the whole 40 minutes, and the slots are the scheduler's own count.
+
+| seed | slots left, of 1,198 | peak load over the capacity left | the worst rollup on time; refused | with lending |
+|--:|--:|--:|--:|--:|
+| 2 | 866 | 62% | 99.5%; 0 | 99.5%; 0 |
+| 4 | 866 | 62% | 99.5%; 0 | 99.5%; 0 |
+| 1 | 844 | 64% | 99.5%; 0 | 99.5%; 0 |
+| 5 | 819 | 66% | 99.5%; 0 | 99.5%; 0 |
+| 3 | 682 | 78% | 34%; 95 | 96.5%; 0 |
+| 45 | 657 | 83% | 30%; 163 | 45%; 14 |
+
+The whole target keeps 3,256 slots of 4,793 on its own seed, for a peak of 66%. Deadlines are promised up to 75%. So the two hard seeds are no quarter of the target, and the file is unchanged.
+They are not beyond the machines, though. Two things waste them:
+
+- **Standby idles.** About 80 of its 128 slots are free on average, while `giant` is late.
+- **A backlog makes spans wasteful.** With the blocks' window at 60 s there is no standby, and `giant` still has only 64% on time on seed 45.
+  It has 100% if a rollup with a backlog takes gaps, and thrifty spans whatever the risk.
+
+The commit "Try lending standby to a rollup that is behind" has four rules and a test. A stream's next block is expected after the shortest of its recent pauses.
+
+| a prototype on seed 3, where any rollup that is behind may borrow | late batches of `giant` | late blocks |
+|---|--:|--:|
+| None of the rules | 424 | 3 |
+| All of them, and standby is never simply taken | 0 | 2 |
+| Without loans that end before the next block | 346 | 1 |
+| Without taking gaps when behind | 350 | 2 |
+| Without leaving `excess` out of the price in a backlog | 277 | 1 |
+| Without counting lent slots as room (a later build) | 447 | 1 |
+| Loans only once the block is proved | 417 | 4 |
+| Loans only to a rollup that is short of `need(75%)` | 260 | 1 |
+| A rollup that is short within its share may take standby, as today | 0 | 7 |
+
+That prototype also lent on the easy seeds, and put seeds 1 and 5 below 99%. So the commit lends only to a batch that is three times as old as its leaf takes.
+On seed 45 no variant kept `giant` on time through the surge: the best had 57%.
+
+**It was removed again.** It reaches 99% on no further seed, needs new stored state, and puts one stream of the whole target just under 99% on its own seed. It also moves the lateness to the blocks: 6 are late for 3 on seed 3, and 12 for 2 on seed 45. We did not trace those.
+Our guesses are that loans take the slots of a crown's notice, and that a rollup which is out of time still takes standby.
+
 ## What is missed
 
-`drills/quarter-target.toml` is late on two seeds of six, its own among them. Its one stream of blocks keeps 128 slots, and by our count the cut left about 700. `giant` then has 28 to 33% on time.
-As its backlog grows, it may no longer risk a slow span, and takes four leaves on four slots: 6.5 slot-seconds a leaf, where sixteen on four take 4.4.
-Untried: calling servers to standby only just before the next block is due.
+The quarter's seeds 3 and 45 are late, as above. Untried: calling servers to standby only just before the next block is due.
 
 **`coppice bench --slots 8` fell by 6%,** in three runs in turn on a very busy machine: 17,320, 17,213 and 15,419 leaves a second, against 18,363, 18,568 and 17,955 before.
 That was an earlier build of these rules, with a few unrelated commits. We did not trace it. Our guess is the extra groups in the index of idle machines.
