@@ -71,6 +71,11 @@ pub(super) async fn check(
             format!("there is no bridge at {} yet; run `coppice bridge deploy`", contract.address);
         return Err(Failure::bad_input("no_contract", advice));
     };
+    // Until then its deployer could have a reorg put other code at that address.
+    if bridge.state(bridge.chain().finalized().await?).await?.is_none() {
+        let advice = "the bridge's deployment is not finalized yet; try again in a few minutes";
+        return Err(Failure::bad_input("no_contract", advice));
+    }
     let founders = genesis.coordinators.iter().map(|it| it.address).collect();
     let terms = bridge.check_founding(genesis.id().0, &founders).await?;
     let flaw = if state.is_frozen {

@@ -1,7 +1,10 @@
 //! What a founding with a bridge refuses.
 
+use coppice_ethereum::LocalChain;
+use serde_json::json;
+
 use super::network::Site;
-use crate::user::BAD_INPUT;
+use crate::user::{BAD_INPUT, eventually};
 
 #[test]
 fn no_play_money_and_no_other_contract_gets_into_a_founding() {
@@ -44,4 +47,22 @@ fn no_play_money_and_no_other_contract_gets_into_a_founding() {
     let bridge = founder.json("coppice genesis show genesis.toml")["genesis"]["bridge"].take();
     founder.run(&format!("coppice bridge freeze --for-good --bridge {}", bridge["address"]));
     assert!(founder.fails(&Site::found(2), BAD_INPUT, "wrong_contract").contains("frozen"));
+}
+
+#[test]
+fn a_bridge_that_a_reorg_could_yet_replace_founds_nothing() {
+    let Some(site) = Site::new() else { return };
+    let (founder, found) = (&site.founder, Site::found(0));
+    (0..3).for_each(|node| site.init(node, ""));
+    founder.run(&site.genesis_new(3));
+    let mine = |blocks| site.runtime.block_on(site.chain.mine(blocks)).unwrap();
+    let ask = |method, values| site.runtime.block_on(site.chain.request(method, values)).unwrap();
+    ask("evm_setIntervalMining", json!([0]));
+    let _deployer =
+        founder.start("coppice bridge deploy genesis.toml --guardian $(coppice wallet address)");
+    eventually("the deployment is sent", || ask("txpool_status", json!([]))["pending"] == "0x1");
+    mine(1);
+    assert!(founder.fails(&found, BAD_INPUT, "no_contract").contains("not finalized"));
+    mine(LocalChain::FINALITY);
+    founder.run(&found);
 }
