@@ -4,7 +4,7 @@ use std::env;
 use std::net::TcpStream;
 use std::path::PathBuf;
 use std::sync::Once;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use coppice_client::{Builder, Client, Roots};
 use coppice_protocol::{NetworkId, RpcUrl};
@@ -12,10 +12,11 @@ use futures::FutureExt;
 use tokio::time::sleep;
 
 use super::keystore::usual_home;
-use crate::failure::Outcome;
+use crate::failure::{Exit, Failure, Outcome};
 
 /// A command that ends sooner asks for no members. No change that brings in new ones is so quick.
 const BRIEF_COMMAND: Duration = Duration::from_secs(1);
+const POLL: Duration = Duration::from_millis(250);
 
 #[derive(clap::Args)]
 pub(crate) struct NetworkOptions {
@@ -59,6 +60,28 @@ impl NetworkOptions {
         let following = client.clone().follow_membership();
         tokio::spawn(sleep(delay).then(|()| following));
         Ok(client)
+    }
+
+    /// Holds later clients to the network that most of the URLs name, unless the user has given its id. A
+    /// client takes the word of two, who could make up a network whose bridge is their own.
+    pub(crate) async fn agree_on_the_network(&mut self) -> Outcome {
+        if self.network.is_some() {
+            return Ok(());
+        }
+        let (client, started) = (self.client_that_stays()?, Instant::now());
+        while started.elapsed() <= self.timeout {
+            let statuses = client.node_statuses().await;
+            let named = statuses.iter().filter_map(|(_, it)| Some(it.as_ref().ok()?.network));
+            let votes = |id| named.clone().filter(|&it| it == id).count();
+            self.network = named.clone().find(|&id| votes(id) > statuses.len() / 2);
+            if self.network.is_some() {
+                return Ok(());
+            }
+            sleep(POLL).await;
+        }
+        let advice = "no majority of the coordinators' URLs names one network; check them, or give \
+                      the network's id with --network";
+        Err(Failure::new(Exit::Unreachable, "unreachable", advice))
     }
 
     /// Takes from a config file what no flag or variable gave.

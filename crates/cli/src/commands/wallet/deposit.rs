@@ -51,8 +51,9 @@ pub(crate) struct Arguments {
 }
 
 pub(crate) async fn run(arguments: Arguments, output: Output) -> Outcome {
-    let Arguments { amount, tokens, to, nonce, keystore, ethereum, gas, network } = arguments;
+    let Arguments { amount, tokens, to, nonce, keystore, ethereum, gas, mut network } = arguments;
     let to = to.map(|it| keystore.resolve_recipient(&it)).transpose()?;
+    network.agree_on_the_network().await?;
     let client = network.client()?;
     let bridge = ethereum.bridge_of(&client).await?;
     let amount = match tokens {

@@ -5,3 +5,4 @@ mod founding;
 mod network;
 mod replacing;
 mod story;
+mod theft;

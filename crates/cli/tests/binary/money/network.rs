@@ -112,6 +112,12 @@ impl Site {
 impl Bridged {
     /// With a relay, on a chain whose clock runs fast.
     pub(super) fn start(size: u16) -> Option<Self> {
+        let mut network = Self::start_without_a_relay(size)?;
+        network.start_relay();
+        Some(network)
+    }
+
+    pub(super) fn start_without_a_relay(size: u16) -> Option<Self> {
         let mut site = Site::new()?;
         (0..size).for_each(|node| site.init(node, ""));
         site.founder.run(&format!("{} && {BRISK_RULES}", site.genesis_new(size)));
@@ -127,7 +133,6 @@ impl Bridged {
         network.site.founder.run("coppice status --wait");
         let pace = json!([SECONDS_PER_BLOCK]);
         network.wait(network.site.chain.request("anvil_setBlockTimestampInterval", pace)).unwrap();
-        network.start_relay();
         Some(network)
     }
 
