@@ -15,4 +15,4 @@ pub use self::deploy::{Deployed, RollupParties, deploy_rollup};
 pub use self::error::Error;
 pub use self::relay::{Relay, RelayStep, Sheets};
 pub use self::settler::{Settled, Settler, SettlerStep};
-pub use self::watcher::{Findings, Watcher, Witnesses, Word};
+pub use self::watcher::{Findings, Testimony, Watcher, Witnesses, Word};

@@ -5,27 +5,72 @@
 //! whether the latest sheet is its own, which vouches for all before it.
 
 use std::collections::BTreeMap;
+use std::iter::once;
+use std::time::Duration;
 
 use coppice_client::Client;
 use coppice_ethereum::{Block, BridgeReader, BridgeState, BridgeTerms, Error};
-use coppice_market::{Amount, BalanceSheet, PublishedHoldings};
-use coppice_proof::Keccak;
+use coppice_market::{Amount, BalanceSheet, BridgeView, PostedSheet, PublishedHoldings};
+use coppice_protocol::ApiError;
+use tokio::time::timeout;
+
+/// The longest wait for the list of members. Without it, those who are known are asked.
+const DISCOVERY_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// Those who know the true sheets.
 pub trait Witnesses {
-    /// Each by name, with its settled sheet and its pending one, or why it gives none.
-    fn sheets(
-        &self,
-    ) -> impl Future<Output = Vec<(String, Result<Vec<BalanceSheet>, String>)>> + Send;
+    /// Each by name, with what it says.
+    fn testimonies(&self) -> impl Future<Output = Vec<(String, Testimony)>> + Send;
+}
+
+/// What a member says of the sheets.
+#[derive(Clone, Debug)]
+pub enum Testimony {
+    /// Its settled sheet, and its pending one.
+    Sheets(Vec<BalanceSheet>),
+    /// It serves nothing, because its Ethereum node shows a sheet with this short hash.
+    Contradicted([u8; 27]),
+    /// It gives no answer, for this reason.
+    Absent(String),
 }
 
 impl Witnesses for Client {
-    async fn sheets(&self) -> Vec<(String, Result<Vec<BalanceSheet>, String>)> {
-        let views = self.bridge_views().await.into_iter().map(|(url, view)| {
-            let sheets = view.map(|it| [it.settled].into_iter().chain(it.pending).collect());
-            (url, sheets.map_err(|error| error.to_string()))
-        });
-        views.collect()
+    async fn testimonies(&self) -> Vec<(String, Testimony)> {
+        // The user's URLs may lead to only a few of the members.
+        _ = timeout(DISCOVERY_TIMEOUT, self.discover()).await;
+        let views = self.bridge_views().await;
+        let statuses = BTreeMap::from_iter(self.node_statuses().await);
+        let testify = |(url, view): (String, Result<BridgeView, ApiError>)| {
+            let status = statuses.get(&url).and_then(|it| it.as_ref().ok());
+            let testimony = match (view, status.and_then(|it| it.denied_sheet)) {
+                (Ok(it), _) => Testimony::Sheets(once(it.settled).chain(it.pending).collect()),
+                (Err(_), Some(denied)) => Testimony::Contradicted(denied),
+                (Err(error), None) => Testimony::Absent(error.to_string()),
+            };
+            (url, testimony)
+        };
+        views.into_iter().map(testify).collect()
+    }
+}
+
+impl Testimony {
+    fn about(self, posted: PostedSheet) -> Word {
+        let own = |it: &BalanceSheet| {
+            it.short_hash() == posted.short_hash
+                || it.previous.word().starts_with(&posted.short_hash)
+        };
+        match self {
+            Self::Sheets(sheets) if sheets.iter().any(own) => Word::Vouches,
+            Self::Sheets(sheets) if sheets.iter().all(|it| it.number > posted.number) => {
+                Word::Silent("it is ahead of this Ethereum node".into())
+            }
+            Self::Sheets(_) => Word::Denies,
+            Self::Contradicted(denied) if denied == posted.short_hash => Word::Denies,
+            Self::Contradicted(_) => {
+                Word::Silent("it denies a sheet that this Ethereum node does not show".into())
+            }
+            Self::Absent(reason) => Word::Silent(reason),
+        }
     }
 }
 
@@ -36,7 +81,7 @@ pub enum Word {
     Vouches,
     /// The member has another under its number, or none yet.
     Denies,
-    /// It gives no answer, for this reason. A member that the contract contradicts stops serving.
+    /// It says neither, for this reason.
     Silent(String),
 }
 
@@ -169,21 +214,10 @@ impl<W: Witnesses> Watcher<W> {
         }
         if words.is_empty() || words.values().any(|it| *it != Word::Vouches) {
             let earlier = std::mem::take(words);
-            for (member, sheets) in self.witnesses.sheets().await {
-                let own = |it: &BalanceSheet| it.short_hash() == posted.short_hash;
-                let builds_on = |it: Keccak| it.word().starts_with(&posted.short_hash);
-                let word = match sheets {
-                    Ok(sheets) if sheets.iter().any(|it| own(it) || builds_on(it.previous)) => {
-                        Word::Vouches
-                    }
-                    Ok(sheets) if sheets.iter().all(|it| it.number > posted.number) => {
-                        Word::Silent("it is ahead of this Ethereum node".into())
-                    }
-                    Ok(_) => Word::Denies,
-                    Err(reason) => match earlier.get(&member) {
-                        Some(word @ (Word::Vouches | Word::Denies)) => word.clone(),
-                        _ => Word::Silent(reason),
-                    },
+            for (member, testimony) in self.witnesses.testimonies().await {
+                let word = match (testimony.about(posted), earlier.get(&member)) {
+                    (Word::Silent(_), Some(word @ (Word::Vouches | Word::Denies))) => word.clone(),
+                    (word, _) => word,
                 };
                 words.insert(member, word);
             }

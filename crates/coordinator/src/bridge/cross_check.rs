@@ -76,7 +76,7 @@ impl ChainFollower {
         };
         if lacks_sheet().await {
             match self.replica.bar() {
-                Some(Bar::Contradicted(_)) => return Some(Bar::Contradicted(posted.number)),
+                Some(Bar::Contradicted(_)) => return Some(Bar::Contradicted(posted)),
                 None if self.replica.is_in_service() => {}
                 _ => self.replica.set_bar(Some(Bar::Lacks(posted.number))),
             }
@@ -88,7 +88,7 @@ impl ChainFollower {
                     return Some(Bar::Lacks(posted.number));
                 }
                 self.log.consensus.set_cross_checked(false);
-                return Some(Bar::Contradicted(posted.number));
+                return Some(Bar::Contradicted(posted));
             }
         }
         if is_recent {

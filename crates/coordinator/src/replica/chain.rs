@@ -37,11 +37,12 @@ pub(crate) enum Bar {
     Lacks(u64),
     /// The same, after it has caught up.
     #[error(
-        "the bridge's sheet {0} is not this network's, so it serves nothing, whatever --trust-disk, \
+        "the bridge's sheet {} is not this network's, so it serves nothing, whatever --trust-disk, \
          resume or rollback say. Check its Ethereum node. If that is true, the network was restored \
-         from before that sheet, or the sheet is false: the guardian must freeze the bridge"
+         from before that sheet, or the sheet is false: the guardian must freeze the bridge",
+        .0.number
     )]
-    Contradicted(u64),
+    Contradicted(PostedSheet),
 }
 
 impl Replica {
@@ -68,6 +69,14 @@ impl Replica {
 
     pub(crate) async fn until_unbarred(&self) {
         let _ = self.bar.subscribe().wait_for(Option::is_none).await;
+    }
+
+    /// The sheet that contradicts it. It then gives no other answer, so this is how a watcher hears of one.
+    pub(crate) fn denied_sheet(&self) -> Option<[u8; 27]> {
+        match self.bar()? {
+            Bar::Contradicted(posted) => Some(posted.short_hash),
+            Bar::Unchecked | Bar::Lacks(_) => None,
+        }
     }
 
     /// Why it cannot read Ethereum, and why the contract keeps it from serving.

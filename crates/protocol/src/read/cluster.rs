@@ -45,6 +45,8 @@ pub struct NodeStatus {
     pub ethereum: Option<String>,
     /// Whether some rollup's window is short, and its kernel has no BBR for its sockets.
     pub lacks_bbr: bool,
+    /// The short hash of the contract's latest sheet, if it has caught up and that is not its network's.
+    pub denied_sheet: Option<[u8; 27]>,
 }
 
 /// The condition of one coordinator's history store.

@@ -7,7 +7,7 @@ use coppice_ethereum::Poster;
 use coppice_market::{Amount, BalanceSheet, Holding, SheetPart, committee_hash};
 use coppice_proof::{Address, Keccak};
 use coppice_protocol::SignedSheet;
-use coppice_relay::{Error, Relay, Sheets, Witnesses};
+use coppice_relay::{Error, Relay, Sheets, Testimony, Witnesses};
 use parking_lot::Mutex;
 
 use crate::world::{NETWORK, World, addresses};
@@ -143,8 +143,11 @@ impl Sheets for Desk {
 }
 
 impl Witnesses for Members {
-    async fn sheets(&self) -> Vec<(String, Result<Vec<BalanceSheet>, String>)> {
-        let word = |sheet: Option<_>| sheet.map(|it| vec![it]).ok_or("it is down".into());
+    async fn testimonies(&self) -> Vec<(String, Testimony)> {
+        let word = |sheet| match sheet {
+            Some(sheet) => Testimony::Sheets(vec![sheet]),
+            None => Testimony::Absent("it is down".into()),
+        };
         self.0.lock().iter().map(|(name, sheet)| (name.to_string(), word(*sheet))).collect()
     }
 }
