@@ -55,8 +55,13 @@ pub(crate) async fn run(arguments: Arguments, output: Output) -> Outcome {
         restore.listen_at(bind_address(&RpcUrl::of(here).place), bind_address(&here.peer));
     }
     let serving = ask_the_members(&backup, &restore, network).await?;
-    let members = serving.as_ref().map_or(restore.anchor.latest(), Membership::present);
-    let Some(known) = members.members.iter().find(|it| it.address == own) else {
+    // Until a change is complete, it needs its leavers as well as its newcomers.
+    let (latest, present) = match &serving {
+        Some(membership) => (membership.latest(), membership.present()),
+        None => (restore.anchor.latest(), restore.anchor.present()),
+    };
+    let Some(known) = latest.members.iter().chain(&present.members).find(|it| it.address == own)
+    else {
         let advice = "its key can never serve again; join with `coppice coordinator init --join`";
         return Err(Failure::bad_input(
             "not_coordinator",

@@ -97,3 +97,26 @@ fn all_five_coordinators_are_replaced_in_turn_while_batches_settle_and_claims_ar
     let audit = saver.json(&format!("coppice audit --rpc-url {}", network.urls()));
     assert_eq!((number(&audit["slashes"]), number(&audit["supply"]["cashed_out"])), (0, claimed));
 }
+
+/// Without a relay the change stays joint.
+#[test]
+fn the_newcomer_and_the_leaver_of_a_change_that_waits_for_its_sheet_can_be_restored() {
+    let Some(mut network) = Bridged::start_without_a_relay(3) else { return };
+    network.site.init(3, "--join");
+    network.start_node(3, "");
+    let (founder, client) = (&network.site.founder, network.client());
+    founder.run(
+        "for n in 1 2; do coppice coordinator replace $(cut -d, -f1 node-0.card) $(cat node-3.card) \
+         --keystore node-$n/key.json || exit 1; done",
+    );
+    eventually("the change is joint", || {
+        network.wait(client.bridge()).unwrap().unwrap().awaits_rotation
+    });
+    founder
+        .run("for n in 0 3; do coppice coordinator backup $n.tar --config node-$n || exit 1; done");
+
+    network.nodes.remove(&3);
+    assert_eq!(founder.json("coppice coordinator restore 3.tar newcomer")["majority_serves"], true);
+    network.nodes.clear();
+    assert_eq!(founder.json("coppice coordinator restore 0.tar leaver")["majority_serves"], false);
+}
