@@ -117,6 +117,7 @@ The commit beside an entry is where its code, or the chief part of it, came in. 
 - [Several hot keys, withdrawals at work, and a rollup's change of operator](keys-and-owners.md)
 - [A rollup changes its terms](changing-terms.md)
 - [What users see of the bridge, and the whole on real processes](showing-the-bridge.md)
+- [A review of the bridge, which is no audit](bridge-review.md)
 - [Audits resume, and read in bulk](resuming-audits.md)
 - [Noticing that a replica has gone wrong](divergence.md) · `3392796`
 - [What one lying coordinator could still do](lying-coordinators.md) · `8c79b25`

@@ -69,6 +69,7 @@ The outside cases that they name were scripts for real processes. Commit `388aef
 
 ## Wrong answers
 
+- [Two coordinators of five could take a deposit](deposit-on-a-minoritys-word.md)
 - [Restores of one machine after another revived a revoked worker](restores-revive-a-worker.md)
 - [The list of batches at risk showed an overdue batch as not late](at-risk-but-on-time.md)
 - [A page of batches showed a final batch above an open one](final-above-open-in-a-page.md)
