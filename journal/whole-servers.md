@@ -140,3 +140,9 @@ The quarter's seeds 3 and 45 are late, as above. Untried: calling servers to sta
 
 **`coppice bench --slots 8` fell by 6%,** in three runs in turn on a very busy machine: 17,320, 17,213 and 15,419 leaves a second, against 18,363, 18,568 and 17,955 before.
 That was an earlier build of these rules, with a few unrelated commits. We did not trace it. Our guess is the extra groups in the index of idle machines.
+
+## Standby in a small fleet
+
+Standby could take a quarter of the slots, rounded to the nearest server. So one rare tight batch idled one of three servers for good, and at 60% load 55 of another rollup's 101 batches were late. Without standby none was.
+*We had tried the rule only on fleets of hundreds of servers.* It may now take an eighth, rounded down to whole servers. That is half of what the promise of deadlines leaves spare.
+Of 80 random fleets of 2 to 10 servers, none then has a late batch of an ordinary window. Their tight batches are late 46 times, with standby or without. `late/standby-in-a-small-fleet.toml` is the test.

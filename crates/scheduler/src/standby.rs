@@ -20,6 +20,9 @@ const TURN: Span = Span::seconds(30);
 /// A server may be so much slower than the usual pace. If only the best took turns, it would pay to be slower.
 const SLOWEST: Ratio = Ratio::of(11, 10);
 
+/// Deadlines are promised up to three quarters of the fleet. Standby may idle half of the rest, in whole servers.
+const FLEET_FOR_EACH_SLOT: u64 = 8;
+
 /// The servers on standby.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Standby {
@@ -57,7 +60,8 @@ impl Pool {
     pub(crate) fn refresh_standby(&mut self) {
         let now = self.now.lease;
         let bursts = self.shares.iter().map(|it| it.1.burst).filter(|it| now < it.until);
-        let most = self.fleet.slots() * self.params.most_headroom.thousandths() / 1_000;
+        let server = self.fleet.sizes().map_or(1, |it| 1 << it.usual);
+        let most = self.fleet.slots() / FLEET_FOR_EACH_SLOT / server * server;
         self.standby_wanted = bursts.map(|it| it.on_standby).sum::<u64>().min(most);
         if self.fleet.standby().slots < self.standby_wanted {
             let widths = self

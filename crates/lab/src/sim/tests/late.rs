@@ -38,6 +38,7 @@ are_on_time! {
     rich_gang_cries_failing,
     short_window_beside_long_jobs,
     short_window_just_started,
+    standby_in_a_small_fleet,
 }
 
 /// On these seeds, a batch arrives while every fast machine is distrusted.
