@@ -8,8 +8,8 @@ use bytes::Bytes;
 use coppice_client::Signer;
 use coppice_market::*;
 use coppice_proof::{
-    Address, BatchId, Depth, Digest, Position, ProofId, ProofSystem, Sequence, StandIn,
-    StandInSettings, State, Task, Tree, Work,
+    Address, BatchId, Capabilities, Depth, Digest, Position, ProofId, ProofSystem, Sequence,
+    StandIn, StandInSettings, State, Task, Tree, Work,
 };
 use coppice_protocol::{ApiError, Key, ProofUpload};
 use coppice_prover::{Caution, Config, Daemon, HonestExecutor};
@@ -72,7 +72,12 @@ fn prove_with_help(
 
 /// A prover that has claimed a subtree.
 async fn lease_a_span(stage: &Stage) -> (Key, Assignment) {
-    let operator = register(stage, Work(5_000), Span::seconds(36_000)).await;
+    lease_a_span_of(stage, Work(5_000)).await
+}
+
+/// The same, if each job takes so much `work`.
+async fn lease_a_span_of(stage: &Stage, work: Work) -> (Key, Assignment) {
+    let operator = register(stage, work, Span::seconds(36_000)).await;
     let prover = stage.hire("server", 8).await;
     stage.submit_as(batch(0), &operator, transactions().bytes().clone()).await.unwrap();
     let leases = stage.lease_offers(&prover).await;
@@ -174,6 +179,55 @@ async fn a_delivery_claims_a_span_only_over_the_row_that_it_names() {
     assert!(refusal.is(RefusalCode::WrongTerms), "{refusal}");
     let won = Receipt::Delivered(LeaseOutcome::Won { reward: lease.reward });
     assert_eq!(send(&lease, prove(&lease)).await, Ok(won));
+}
+
+/// Has a hired `prover` offer so many `slots` from now on.
+async fn offer_slots(stage: &Stage, prover: &Key, slots: u32) {
+    let node = &stage.nodes[0];
+    let view = node.reads.prover(prover.address()).await.unwrap();
+    let announcement = Announcement {
+        serial: view.announcement_serial + 1,
+        slots,
+        systems: view.systems,
+        machine: None,
+        instance: 0,
+        capabilities: Capabilities::ALL,
+        conditions: Default::default(),
+    };
+    node.writes.send(stage.sign(prover, announcement)).await.unwrap();
+}
+
+/// Both have the same task, and the proof of either is a forgery under the other.
+#[tokio::test(start_paused = true)]
+async fn a_daemon_that_owes_two_spans_with_one_top_makes_both_good() {
+    let stage = Stage::new(3, 0, |rules| rules.make_good = Rules::default().make_good).await;
+    // Longer merges would be offered singly.
+    let (prover, subtree) = lease_a_span_of(&stage, Work(10)).await;
+    let (reads, address) = (&stage.nodes[0].reads, prover.address());
+    let let_expire = async |lease: &Assignment| {
+        offer_slots(&stage, &prover, 0).await;
+        tokio::time::sleep((lease.time_allowed + Span::seconds(2)).into()).await;
+    };
+    let_expire(&subtree).await;
+
+    let rival = stage.hire("rival", 8).await;
+    let leaves = stage.lease_offers(&rival).await;
+    offer_slots(&stage, &rival, 0).await;
+    for leaf in &leaves {
+        deliver((&stage, 0), &rival, leaf, prove(leaf)).await.unwrap();
+    }
+    offer_slots(&stage, &prover, 8).await;
+    let crown = eventually("a crown", async || stage.lease_offers(&prover).await.pop()).await;
+    assert_eq!(crown.task, subtree.task);
+    let_expire(&crown).await;
+    assert_eq!(reads.prover(address).await.unwrap().owed.len(), 2);
+
+    let executor = Arc::new(HonestExecutor::new(stage.nodes[0].genesis().systems()).inline());
+    let signer = Signer::new(Line::to(&stage, Duration::ZERO).client(), prover.clone());
+    let daemon = Daemon::new(signer, executor, Config { slots: 8, stake_target: None });
+    tokio::spawn(daemon.run(CancellationToken::new()));
+    let settled = async || reads.prover(address).await.ok().filter(|it| it.owed.is_empty());
+    assert_eq!(eventually("no debt", settled).await.tally.slashed, Amount::ZERO);
 }
 
 /// Has the root of a batch delivered, and says whether the batch was final as soon as it had won.

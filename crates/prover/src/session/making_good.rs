@@ -51,7 +51,7 @@ pub(super) struct Debt {
     overruns: u32,
     /// Why it was last taken up, if it had been given back.
     retry: Option<Retry>,
-    /// The proof that was made under another lease of its job.
+    /// The proof that was made under another lease of its span.
     proof: Option<SpanProof>,
     /// The inner proofs that its last try has left.
     progress: Option<Progress>,
@@ -201,9 +201,10 @@ impl Session<'_> {
         self.debts.remove(&lease).and_then(|debt| debt.question).inspect(AbortHandle::abort);
     }
 
-    /// Keeps a `proof` for the other leases on its job. It binds the account, and not the lease.
-    pub(super) fn keep_for_debts(&mut self, proved: &Assignment, proof: &SpanProof) {
-        let alike = self.debts.values_mut().filter(|debt| debt.assignment.task == proved.task);
+    /// Keeps a `proof` for the other leases on its span. It binds the account, and not the lease.
+    /// A span of another height has the same task, but there the proof would be a forgery.
+    pub(super) fn keep_for_debts(&mut self, proved: &HeldSpan, proof: &SpanProof) {
+        let alike = self.debts.values_mut().filter(|debt| proved.terms.is_for(&debt.assignment));
         alike.for_each(|debt| debt.proof = Some(proof.clone()));
     }
 

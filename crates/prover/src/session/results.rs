@@ -104,7 +104,7 @@ impl Session<'_> {
             risk_policy.proved(lease, took.filter(|_| proof.as_ref().err().is_none_or(ran_on)));
         }
         match (&span, &proof) {
-            (Some(span), Ok(proof)) => self.keep_for_debts(span.assignment(), proof),
+            (Some(span), Ok(proof)) => self.keep_for_debts(span, proof),
             (Some(span), Err(reason)) if !self.unclaimed.contains(&lease) => {
                 self.may_owe(span, reason.cause)
             }
