@@ -144,6 +144,18 @@ fn a_node_is_restored_under_load_at_its_old_address_and_then_at_a_new_one() {
 }
 
 #[test]
+fn a_stopped_node_s_backup_is_not_current_though_its_clock_has_gone_back() {
+    let mut network = Network::start(1);
+    assert_eq!(back_up(&network, 0, "first.tar")["is_current"], true);
+    network.nodes[0].stop(Signal::SIGTERM);
+    let founder = &network.founder;
+    founder.run("coppice coordinator restore first.tar back; echo -36000000 > back/offset");
+    founder.run("sed -i '1i clock_offset_file = \"offset\"' back/node.toml");
+    let report = founder.json("coppice coordinator backup second.tar --config back");
+    assert_eq!(report["is_current"], false);
+}
+
+#[test]
 fn a_backup_that_is_cut_short_altered_or_another_s_is_refused_and_nothing_is_written() {
     let (mut network, other) = (Network::start(1), Network::start(1));
     network.nodes[0].stop(Signal::SIGTERM);

@@ -146,7 +146,9 @@ async fn try_to_cut(
     let Some(end) = disk.end() else { return Ok(None) };
     let commands = disk.commands().map_err(&staged)?;
     let mut readings = commands.iter().rev().filter_map(|it| Record::reading(it, blank.network));
-    let is_current = readings.find(|it| it.0 == blank.coordinator).is_some_and(|it| it.1 > time);
+    // A reading from the future was made before the clock was set back.
+    let is_new = |(_, reading)| time < reading && reading <= now(config);
+    let is_current = readings.find(|it| it.0 == blank.coordinator).is_some_and(is_new);
     let manifest = Manifest { time, index: end.index, is_current, ..blank };
     Ok(Some(Cut { manifest, notes, history, log }))
 }
