@@ -70,6 +70,7 @@ The outside cases that they name were scripts for real processes. Commit `388aef
 ## Wrong answers
 
 - [Two coordinators of five could take a deposit](deposit-on-a-minoritys-word.md)
+- [A stopped node's backup claimed every acknowledged write](backup-and-a-clock-set-back.md)
 - [Restores of one machine after another revived a revoked worker](restores-revive-a-worker.md)
 - [The list of batches at risk showed an overdue batch as not late](at-risk-but-on-time.md)
 - [A page of batches showed a final batch above an open one](final-above-open-in-a-page.md)
@@ -329,6 +330,7 @@ The outside cases that they name were scripts for real processes. Commit `388aef
 ## Slashes
 
 - [A staller was excused, and the simulation saw no ground](staller-excused-after-a-rollback.md)
+- [An honest daemon made a span good with another span's proof](two-spans-with-one-top.md)
 - [A stalled span can be made good with one merge](span-made-good-by-one-merge.md)
 - [A give-back that all had in the free time was slashed](give-back-overtakes-its-receipts.md)
 - [A daemon claimed more jobs than it could run](more-slots-than-threads.md)
@@ -482,6 +484,8 @@ The outside cases that they name were scripts for real processes. Commit `388aef
 
 ## Tests and tools
 
+- [A drill on a starved machine reports `fair_slashes`](starved-provers-in-a-drill.md)
+- [The outside checker blames a farm's stopped machine for an idle fleet](farm-on-an-idle-fleet.md)
 - [The history checker counted an excused lease as live](excused-lease-counted-as-live.md)
 - [The outside check took a market with no bonds for one with no offers](lease-records-at-rest.md)
 - [The history checker took a repeated claim for a new lease](repeated-claim-taken-for-a-grant.md)

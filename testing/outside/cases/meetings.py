@@ -6,12 +6,13 @@ Must hold: every admitted batch ends with a valid proof, no honest daemon is sla
     rollback   All are lost, and go back to one backup, which must have every write from before it began (170).
     drain      Machines are switched off as soon as `prover drain --wait` returns. The export then equals the ledger (172, 173).
     early      Witnesses race their batches, also rival and refused ones, while gateways and workers are killed (174).
-    mishaps    Daemons are paused and killed past their leases' expiry, and make good (164).
+    mishaps    Daemons are paused and killed past their leases' expiry, and make good. The farm's others work on (42, 164).
     old        Daemons and the command line of release 0.3.0 take part (63).
     upgraded   Release 0.3.0 founds the network, which upgrades but keeps its workers. Then come `early` and `restore`, with no spans.
 """
 
 import csv, random
+from functools import partial
 from desk import *
 from proofs import RECURSIVE, carried
 
@@ -35,6 +36,8 @@ def want(holds: object, otherwise: str) -> object:
 def start_machine(name: str) -> None: D.daemon(name, "--machine", name, "--slots", 8, account="farm")
 def machine(name: str) -> dict: return D.read(f"provers/{D.address['farm']}/machines/{name}")
 def busy_machine() -> str | None: return next((name for name in MACHINES if any(it["expires_at"] for it in machine(name).get("assignments", []))), None)
+def has_ended(batch: str) -> bool: return any(map(D.record(batch).get, ("finality", "failing")))
+def wins_without(name: str) -> int: return sum(int(machine(it)["tally"]["won"]) for it in MACHINES if it != name)
 def fresh() -> Planned: return Planned([os.urandom(50) for _ in range(40)], [os.urandom(RNG.choice([900, 150_000])) for _ in range(8)])
 
 
@@ -43,24 +46,27 @@ async def bring(me: Client, batch: "pb.BatchId", witness: bytes, node: int) -> C
     return await actors.upload(me, batch, witness, node)
 
 
+async def send(me: Client, batch: "pb.BatchId", data: Planned, node: int) -> tuple[Planned, Call, list[Call]]:
+    submission = actors.submit(me, batch.rollup, batch.sequence, data, node, leaves=8)
+    call, *uploads = await asyncio.gather(submission, *(bring(me, batch, it, node) for it in data.witnesses))
+    return data, call, uploads
+
+
 async def operate(name: str, going: list[bool]) -> None:
     """Sends each batch's witnesses beside it. In the part `early`, a rival with the same number shares half of them."""
     me, sequence = operators[name], sum(key[0] == name for key in admitted)
     while going:
         batch, rivals = pb.BatchId(rollup=name, sequence=sequence), [fresh() for _ in range(1 + (PART == "early"))]
         rivals[-1].witnesses[:4] = rivals[0].witnesses[:4]
-        async def send(data: Planned, node: int) -> tuple[Planned, Call, list[Call]]:
-            call, *uploads = await asyncio.gather(actors.submit(me, name, sequence, data, node, leaves=8), *(bring(me, batch, it, node) for it in data.witnesses))
-            return data, call, uploads
-        sent = await asyncio.gather(*(send(data, me.anywhere()) for data in rivals))
+        sent = await asyncio.gather(*(send(me, batch, data, me.anywhere()) for data in rivals))
         winners = [(data, uploads) for data, call, uploads in sent if call.answer]
         named = {it for data, _ in winners for it in data.witnesses}
         want(len(winners) <= 1, f"two batches are {name}/{sequence}")
         for data, _, uploads in sent:
-            want(all(it in named for it, call in zip(data.witnesses, uploads) if call.answer), f"a witness that {name}/{sequence} does not name was acknowledged")
+            want(all(it in named for it, call in zip(data.witnesses, uploads, strict=True) if call.answer), f"a witness that {name}/{sequence} does not name was acknowledged")
         for data, uploads in winners:
             admitted[name, sequence], sequence = data, sequence + 1
-            for witness in (it for it, call in zip(data.witnesses, uploads) if not call.answer):
+            for witness in (it for it, call in zip(data.witnesses, uploads, strict=True) if not call.answer):
                 want((call := await actors.upload(me, batch, witness)).answer, f"a witness of {name}/{batch.sequence} is refused: {call.refusal}")
         await asyncio.sleep(0.5)
 
@@ -96,9 +102,13 @@ async def restore() -> None:
 
 
 async def rollback() -> None:
+    await D.see(60, busy_machine, "a lease")
+    for name in MACHINES: D.running[name].send_signal(signal.SIGSTOP)
+    await asyncio.sleep(3)
     follower, paid, had = (await D.healthy() + 1) % 3, payments(), dict(admitted)
     await back_up(follower, "last.tar")
-    await asyncio.sleep(3)
+    for name in MACHINES: D.running[name].send_signal(signal.SIGCONT)
+    await asyncio.sleep(5)
     D.reboot(*D.nodes)
     for task in D.tasks: task.cancel()
     D.end(MACHINES)
@@ -111,9 +121,14 @@ async def rollback() -> None:
     want((nonce := (await payer.account()).next_nonce) >= paid, f"{paid} payments were acknowledged before the backup, and it has {nonce}")
     want(all(D.record(f"{name}/{number}") for name, number in had), "a batch from before the backup is lost")
     for name in MACHINES: start_machine(name)
-    for key in list(admitted):  # An open batch's witnesses may have come later, or have been in other members' hands.
-        if key not in had or not D.is_final("%s/%d" % key): del admitted[key]
-    for name in WINDOWS: say(name, D.read(f"rollups/{name}"))
+    for name in WINDOWS:
+        rollup = D.read(f"rollups/{name}")
+        for sequence in range(int(rollup["next_final"]), int(rollup["next_sequence"])):
+            for witness in admitted[name, sequence].witnesses: await actors.upload(operators[name], pb.BatchId(rollup=name, sequence=sequence), witness)
+            want(await D.until(120, partial(has_ended, batch := f"{name}/{sequence}")), f"{batch} was open in the backup, and is neither final nor failing")
+            if not D.is_final(batch): break
+    for name, sequence in list(admitted):
+        if not D.is_final(f"{name}/{sequence}"): del admitted[name, sequence]
 
 
 async def drain() -> None:
@@ -121,12 +136,12 @@ async def drain() -> None:
         name = await D.see(60, busy_machine, "a lease")
         await D.must("prover", "drain", name, "--wait", "--account", "farm")
         if turn % 3:
-            want(await D.until(40, lambda: D.running[name].poll() is not None) and D.running[name].returncode == 0, f"{name} was drained, and did not exit with 0")
+            want(await D.until(40, lambda it=D.running[name]: it.poll() == 0), f"{name} was drained, and did not exit with 0")
         D.end([name])
         held = await asyncio.to_thread(machine, name)
         want(not held["assignments"] and not held["owed"], f"{name} holds work after its drain")
         start_machine(name)
-        await D.see(60, lambda: machine(name)["slots"], f"the return of {name}")
+        await D.see(60, lambda it=name: machine(it)["slots"], f"the return of {name}")
 
 
 async def early() -> None:
@@ -144,7 +159,9 @@ async def early() -> None:
 async def mishaps() -> None:
     for _ in range(7):
         D.running[name := await D.see(60, busy_machine, "a lease")].send_signal(signal.SIGSTOP)
+        before = wins_without(name)
         await asyncio.sleep(RNG.choice([3, 14, 14]))
+        want(await D.until(60, lambda it=name, least=before: wins_without(it) > least), f"while {name} stands still, its farm's other machines win nothing")
         D.running[name].send_signal(signal.SIGCONT)
         if RNG.random() < 0.5:
             D.end([name])
@@ -200,7 +217,7 @@ async def main() -> list[str]:
     for ended in await asyncio.gather(*D.tasks, return_exceptions=True): assert not isinstance(ended, Exception), repr(ended)
     say(f"{len(admitted)} batches were admitted")
     for (name, sequence), data in admitted.items():
-        if not want(await D.until(90, lambda: D.is_final(f"{name}/{sequence}")), f"{name}/{sequence} is not final: {D.read(f'batches/{name}/{sequence}')}"): break
+        if not want(await D.until(90, partial(D.is_final, f"{name}/{sequence}")), f"{name}/{sequence} is not final: {D.read(f'batches/{name}/{sequence}')}"): break
         batch = pb.BatchId(rollup=name, sequence=sequence)
         admission, proof = (await payer.call("GetBatch", batch)).answer.record.admission, (await payer.call("GetFinalProof", batch)).answer
         checked = proof and (wire if IS_OLD else carried).check_final(RULES[name].profile, batch_key(batch), admission.start, data, proof.bytes, 8)
