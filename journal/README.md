@@ -152,6 +152,7 @@ The commit beside an entry is where its code, or the chief part of it, came in. 
 - [Spans under load, and whole servers for tight batches](whole-servers.md)
 - [The tail of a tight batch](tail-of-a-block.md)
 - [Where the time goes at full size, on separate machines](where-the-time-goes.md)
+- [The target on separate machines: the slowest worker sets the pace](the-target-on-separate-machines.md)
 - [The figures of release 0.1.0, and what a hundred times the load would need](figures-of-0.1.md)
 - [A check from outside](outside-check.md)
 - [An attack by a stranger to the code](attack.md) · `ba44250`
