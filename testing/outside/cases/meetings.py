@@ -67,7 +67,9 @@ async def operate(name: str, going: list[bool]) -> None:
         for data, uploads in winners:
             admitted[name, sequence], sequence = data, sequence + 1
             for witness in (it for it, call in zip(data.witnesses, uploads, strict=True) if not call.answer):
-                want((call := await actors.upload(me, batch, witness)).answer, f"a witness of {name}/{batch.sequence} is refused: {call.refusal}")
+                call = await actors.upload(me, batch, witness)
+                is_needless = call.refusal == "not_awaited" and await asyncio.to_thread(D.is_final, f"{name}/{batch.sequence}")
+                want(call.answer or is_needless, f"a witness of {name}/{batch.sequence} is refused: {call.refusal}")
         await asyncio.sleep(0.5)
 
 
@@ -126,7 +128,10 @@ async def rollback() -> None:
         for sequence in range(int(rollup["next_final"]), int(rollup["next_sequence"])):
             for witness in admitted[name, sequence].witnesses: await actors.upload(operators[name], pb.BatchId(rollup=name, sequence=sequence), witness)
             want(await D.until(120, partial(has_ended, batch := f"{name}/{sequence}")), f"{batch} was open in the backup, and is neither final nor failing")
-            if not D.is_final(batch): break
+            if not D.is_final(batch):
+                abandon = operators[name].sign(abandon={"rollup": name, "from": sequence})
+                want((call := await operators[name].call("Send", abandon)).answer, f"{batch} cannot be abandoned: {call.refusal}")
+                break
     for name, sequence in list(admitted):
         if not D.is_final(f"{name}/{sequence}"): del admitted[name, sequence]
 
