@@ -146,3 +146,5 @@ That was an earlier build of these rules, with a few unrelated commits. We did n
 Standby could take a quarter of the slots, rounded to the nearest server. So one rare tight batch idled one of three servers for good, and at 60% load 55 of another rollup's 101 batches were late. Without standby none was.
 *We had tried the rule only on fleets of hundreds of servers.* It may now take an eighth, rounded down to whole servers. That is half of what the promise of deadlines leaves spare.
 Of 80 random fleets of 2 to 10 servers, none then has a late batch of an ordinary window. Their tight batches are late 46 times, with standby or without. `late/standby-in-a-small-fleet.toml` is the test.
+
+With this bound, `trial-farming` no longer pays over the eight seeds of its test on `real-time.toml`, where it [had gained about 7%](notices.md). The bound was not aimed at that, and we did not measure the margin, so it may be luck.

@@ -120,9 +120,7 @@ do_not_pay! {
     loafing_does_not_pay: Loafing,
 }
 
-// Known issue: with windows of 10 s, a new name after each job earns about 7% more than honest work.
 #[test]
-#[should_panic(expected = "it pays")]
 fn farming_trials_does_not_pay_in_short_windows() {
     let gain = |seed| {
         let scenario = Scenario { seed, ..shipped("real-time") };
