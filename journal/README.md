@@ -4,6 +4,7 @@ One file for each key decision: the problem, the options with their numbers, the
 wrong guesses. Each was written at the time, so later entries may overtake earlier figures.
 "The design" is the plan that came before any code. [The architecture](../docs/architecture.md) is what became of it.
 The commit beside an entry is where its code, or the chief part of it, came in. [The bugs](bugs/README.md) have a folder of their own.
+Many entries end with the exact rules and rare cases that the manual leaves out.
 
 ## The main job
 
@@ -155,6 +156,7 @@ The commit beside an entry is where its code, or the chief part of it, came in. 
 - [The target on separate machines: the slowest worker sets the pace](the-target-on-separate-machines.md)
 - [The figures of release 0.1.0, and what a hundred times the load would need](figures-of-0.1.md)
 - [A check from outside](outside-check.md)
+- [The smaller changes of each release](smaller-changes.md)
 - [An attack by a stranger to the code](attack.md) · `ba44250`
 
 ## Speed and scale

@@ -40,3 +40,8 @@ Three nodes on a busy machine, in the test profile, under two batches of 32 leav
 
 - That the log should be read first, as history is synced before each snapshot. That leaves history ahead of the log nearly always.
 - That `node.toml` could be restored as it was. Its absolute paths would aim a trial restore at the live node's data, so the backup has the names of `coordinator init`.
+
+## The order of reading
+
+A backup (`coordinator/server/backups/`) is read from outside the node: the snapshot, then the history, and then the log, once that has a reading which the node made later.
+So its history lies between its snapshot and its log's end, as a rollback needs. It carries a stamp that fits no files, so it counts as a copy however it is unpacked.

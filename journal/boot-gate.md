@@ -84,3 +84,18 @@ That was tested only on a log of one file, and was wrong in three ways.
 The real power cuts in [power-cuts.md](power-cuts.md) met none of them. A test now tears real files at
 random, across a change of file, and 5,000 tears lose nothing that was synced
 (`POWER_CUTS=5000 cargo test -p coppice-consensus --lib torn_tail`).
+
+## How a node finds that its disk is old
+
+As of release 0.4.0.
+
+| what happened | what shows it | code, in `consensus/gate/` |
+|---|---|---|
+| The disk was restored, and the machine stayed up | The *watermark*. Before each acknowledgement, the node writes its vote and log position to a file on tmpfs. A disk that is behind that file is old | `watermark.rs` |
+| The machine rebooted | Nothing. The watermark is gone, so the node assumes that its disk is old | `survey.rs` |
+| The key has run on another machine meanwhile | The *incarnation*. Each start without a watermark takes a higher number, which the other members save. A watermark with a lower number does not count, and a running process with one is stopped | `incarnation.rs` |
+| The machine was restored together with its memory | *Observations*. Each node keeps the latest position that it has seen of every peer, and shows it to that peer three times a second. A node that is shown a later position than its own goes through the gate again | `observations.rs` |
+
+A node with no leader also listens for 3 s, in case it has [forgotten a change of members](../docs/recovery.md#the-trust-anchor). A node with a watermark skips that wait if another member is running.
+
+A model explores the gate's orders of events: `cargo test -p coppice-consensus gate::model`. It is [bounded](boot-gate.md), and leaves out two faults during one replacement, and `old_disks` during any.

@@ -86,7 +86,7 @@ These are three runs of `apply` and `Page::seal` in the optimised dev profile, b
 
 ## In the coordinators
 
-[The manual](../docs/bridge.md) has the protocol. The pure part was read line by line before it was wired up, and no wrong payment was found in it.
+[The manual](../docs/replication.md#following-ethereum) has the protocol. The pure part was read line by line before it was wired up, and no wrong payment was found in it.
 As above, only the chosen option of each decision was built.
 
 - **A barred node logs no reading.** The plan only kept it from serving. Then a power cut to all, with Ethereum away, would have run the lease clock while
@@ -127,3 +127,28 @@ Three planted bugs were caught: one member's word credits a deposit (seed 300000
 and a restart clears the bar (a test of its own).
 
 Not shown: no simulated prover cashes out, so only the market's own tests have a bond that tries to leave. The simulation has no disk that is an hour old, and no upgrade.
+
+## How a coordinator follows the contract
+
+As of release 0.4.0. It reads the contract once a second.
+
+| | what happens | where |
+|---|---|---|
+| sight | Each member logs a *sighting* of the finalized block: its time, the next 256 deposits, the latest sheet, and any freeze | `coordinator/bridge/observer.rs` |
+| credit | The market credits the next deposit once a majority has sighted the same one | `market/bridge/inbox.rs` |
+| cut | Each hour of Ethereum's time, once a majority has sighted the last sheet, the market cuts the next. So at most one is pending | `market/bridge/sheets.rs` |
+| sign | On request, each member signs the pending sheet, as a [confirmed](../docs/replication.md) answer. `Client::pending_sheet` collects a majority, and anybody posts it | `coordinator/gateway/bridge.rs` |
+
+The contract may have paid by its latest sheet. So each node holds that sheet against its own market (`coordinator/bridge/cross_check.rs`). A node that is *barred* serves nobody,
+confirms no peer's answer and logs no reading, so no lease runs out. It still follows the log. `/readyz` says why it waits.
+
+| a node is barred | until |
+|---|---|
+| after a start with no [watermark](../docs/recovery.md), its first too | a block under ten minutes old agrees with its market. Restarts do not help, and once it has that evidence they do not undo it |
+| while its market lacks the latest sheet | it has caught up |
+| if it has caught up and still lacks that sheet | its Ethereum node says otherwise. If that node is true, the network was restored from before the sheet, or the sheet is false, and the network has ended. No `--trust-disk`, `resume` or `rollback` overrides this |
+
+A newcomer is not ready before it has sighted the contract. Once the change is joint, the market cuts a *rotation*: a sheet that names the incoming members, and
+that the outgoing ones sign. The new era begins only when Ethereum has finalized it, which takes up to half an hour and needs a relay.
+
+From the rotation's posting, certificates name the incoming members. If those who stay are no majority of them, certificates wait for the new era.

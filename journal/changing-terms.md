@@ -32,3 +32,15 @@ and the scheduler read the window from the rollup. All of these now come from th
 - The estimate for a batch of the new system ignores the open batches of the old one.
 - In the new system's pool the rollup starts with no standing, and no learnt correction.
 - Three margins of the scheduler go by the window of the rollup's latest batch: the reserve, the wait for a claim, and the time that an outage spares a lease.
+
+## What an operator sees, in full
+
+As of release 0.4.0.
+
+- `--from N` names the first batch, and defaults to the next. A batch's number decides its terms, through any abandon or rewind.
+- Without `--from`, every batch that comes after the command has ended has the new terms. Beside a busy batcher that may take a second order, and its fee.
+- Open batches keep their terms, and older proofs still verify. Batches become final in order, so shorten the window only when the open ones will be done within it.
+- With `--system`, the new proof system goes on from the state that the old one has reached. Both must mean the same by a state.
+- The SDK refuses proofs of another system with `profile_changed`, until your batcher calls `Operator::pin_profile`, or `Operator::open` again. `Operator::set_terms` pins what it sets.
+- Terms that are in force already are ordered all the same, for the order fee. That shuts out an earlier change which got no answer.
+- A rollup's open and future batches can have four versions of the terms in all.

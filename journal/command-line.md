@@ -55,3 +55,13 @@ Stopped with batches half proved and started again, it finished them all on time
 - A kept network's config files held absolute paths. Moved, it would not start; copied, it would
   have run on the original's data. They are now relative, and
   `a_kept_network_survives_sigkill_and_a_move_and_leaves_no_process` moves one.
+
+## Corners of the operator's commands
+
+As of release 0.4.0.
+
+- Without `--sequence`, commands that send the same file at the same moment may take one number, and then they all report that one batch.
+- With `--sequence`, a full backlog or too little money always gives status 5, and not 3.
+- `--work-per-leaf` adds its list to the batch, where it counts as one more transaction.
+- The JSON of `batch status`, `watch` and `proof` has `orphaned` and `orphaned_by`.
+- If the latest batch is in a history store that is out, `rollup check` judges the balance by a quote for the rollup's terms, with no data. It then exits with 5 if a batch that it cannot read may have been late in the last five minutes.

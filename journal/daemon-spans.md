@@ -64,3 +64,12 @@ All were slashed as forgeries, but for two whose leases a rival's win cancelled.
 ## Wrong guesses
 
 - The first test of a failure inside a span saw no failure. The job took long to fail, so its twin had proved it by then.
+
+## What a prover sees
+
+As of release 0.4.0.
+
+- A job that takes twice as long as the others explain is started again on a free slot, and the first proof counts.
+- If one job fails for good, the span is given back, and its jobs are offered singly. The finished proofs are kept for making good. A restart loses them.
+- The row's inputs stay in memory until the lease ends: 256 MiB for each slot at most. An offer that would pass that waits.
+- The log and `coppice prover status` give each span's size. `coppice_prover_jobs_won` counts jobs, and `coppice_prover_leases` leases.

@@ -60,3 +60,33 @@ works out each proof's length from the batch's record.
 
 **Overlooked at first.** The prover daemon ended at any refusal of its own orders, so a short disk would have
 stopped the provers that free it. It now tries again.
+
+## The rules in full
+
+As of release 0.4.0. [The runbook](../docs/runbook.md#a-disk-is-short-of-space) says what to do.
+
+`coppice status` shows each node's *spare* space: the free space, less four *margins* and all that the open batches have
+yet to store. A margin is a sixteenth of the file system, and 256 MiB at most. A new batch needs twice its own space,
+plus that of its operator's open batches. A backend's proofs each count as the longest that it declares. If it declares
+nothing they count as `max_proof_bytes`, so keep that rule low.
+
+Remote workers add their space, but only for proofs and witnesses of over 8 KiB. The coordinator's own disk must still have room for each batch's data and
+final proof, for programs, and for up to 13 KiB a job and 8 KiB a witness. A node whose own disk has no such room shows no spare space.
+
+| on one node | the node | if a majority is in that state, or down |
+|---|---|---|
+| No spare space | votes for no new batch, and keeps a forgery only if its slash pays for the space | batches and paid orders get `out_of_space`; open batches finish |
+| Under two margins free | stores no proof either | no job is offered, and every announcement and order is refused, except revoking a hot key; a lease whose proof came in time is not slashed |
+| Under one margin free | leaves history to the others, shows `repairing`, and counts as failed. It deletes the proofs of finished batches early, once a majority has all of them | it goes on writing history, or keeps it in memory |
+
+The last margin is for the log. It is enough under any load only on a file system of 4 GiB or more.
+
+**The ballast** is a folder of preallocated files, which keeps other programs from taking the space that open batches need. It counts as free space.
+
+- It holds three small margins of up to 16 MiB. Space above four margins is added to it, up to what the open batches have yet to store.
+  While a majority is short of space, the table's last two rows go by small margins, so the open batches finish.
+- On a full disk, the log and the proofs are written into the ballast's files, and history and snapshots wait. When the ballast is used up, the node closes its ports until there is space. It loses nothing.
+- Stop any program that takes every free byte. Beside such a program, the log uses up about 32 MiB of ballast an hour.
+- It needs a file system that can preallocate, such as ext4 or XFS. On any other a node has no ballast. Backups may leave it out.
+- Give each node its own file system. On a shared one, a node's ballast grows beyond 256 MiB only while four times its size stays free. Nodes in separate containers cannot detect the sharing.
+  For a trial network on one machine, set `ballast = false` in `node.toml`.

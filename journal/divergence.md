@@ -31,3 +31,15 @@ follower: in a payment, in an announcement that causes no event, and in a snapsh
 
 **Since then.** A node could serve for 5 s on a silently wrong state. So the whole state is now digested on the apply path,
 as often as a budget allows, and [reads wait for that](bugs/diverged-replica-serves.md).
+
+## The checks in full
+
+As of release 0.4.0.
+
+- The market lies in small *pages*, each with a checksum (`pages/`). An entry's digest covers the pages that it wrote, so no command hashes the whole market.
+- A read checks each page that it uses against a checksum that a majority has confirmed (`coordinator/replica/checked.rs`). So does a snapshot before it is saved. A mismatch stops the node, and a restart cures it.
+- At a *checkpoint*, each member hashes a copy of the whole market in the background, and compares the result. That finds damage which nobody reads. There is one every 5 s, and one when a member returns.
+  A node that has loaded a snapshot answers nothing before its first checkpoint.
+- A node whose digest differs from a majority's stops, and says why (`coordinator/chores/divergence.rs`).
+- History is a hash chain whose head is in the market. So a node can repair its history from any one peer, and need not trust that peer.
+  History in memory is checked when it is read. After an upgrade from 0.1, the keys of old rows get that check in one background pass, of up to 200,000 rows a second.

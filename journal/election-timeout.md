@@ -36,3 +36,37 @@ up to 93, paused for 0.58 to 1.29 s: slow pings lengthen the timeout, as they sh
 
 The timeout for a silent leader is gone again, and the stall of 0.75 s is back in its test. On slow disks a needless election cost
 [a minute or more](bugs/elections-on-slow-disks.md). Only a leader that refuses a ping is still replaced early.
+
+## The rules in full
+
+As of release 0.4.0.
+
+| the leader | how the followers find out | code, in `consensus/` |
+|---|---|---|
+| has ended, on a machine that is up | A heartbeat is overdue, and a ping is refused | `peers/failover.rs` |
+| is silent | No heartbeat comes for 0.9 to 1.2 s, so a stall of 0.75 s causes no election | `raft/start.rs` |
+| can send, but cannot be reached | A majority's pings get no answer | `peers/complaints.rs` |
+| passes only short packets, as behind a wrong MTU | A ping of 10 KiB goes to it every 5 s. And it sends no heartbeat to a follower whose entries are stuck, until such a ping passes | `peers/complaints.rs`, `raft/network.rs` |
+| drops or alters some commands | Each follower sends those commands again itself, beside a control of the same size | `censorship.rs` |
+
+Each case needs a majority, so a minority cannot remove an honest leader. A follower whose own long pings fail is not ready.
+
+An election waits for slow disks. No new one begins while a vote that it needs is being synced, and one that fails makes the next wait longer (`raft/election.rs`).
+
+### A thin line
+
+A slow line is not taken for a dead one. A node catches up if its line carries more than the log's growth and the members' steady calls.
+
+- A connection ends after 3 to 11 s of silence, by lane. An end that is getting a long message acknowledges its parts meanwhile (`coordinator/server/peers/line.rs`).
+- An append has 3 s, and a second more for each 4 kB. After one takes over 3 s, they go one at a time (`consensus/raft/network.rs`).
+- While a snapshot or a slow append is on its way, the leader keeps the log that follows it, up to 64 MiB more than usual (`consensus/raft/reprieve.rs`).
+
+### Finding a peer
+
+A node keeps one list of places for each peer, and dials it in order (`coordinator/peers/places.rs`). The peer must prove its key, so a wrong place costs only time.
+
+1. The places on its cards, from the latest change of members back to the one at which it last answered.
+2. Those that a log or another node has named.
+3. The address at which it said that it listens, when it last called.
+
+A peer that has a line under `[peers]` in `node.toml` is dialled only there.

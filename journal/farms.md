@@ -49,3 +49,26 @@ In 30 s, 39 of 39 had a job, where 2 had (2 slots each) or none (8 slots), and t
 New names have since come to inherit a score, and with 2 slots it then found only 2, so it needs another index.
 
 **In scenarios** a fault's `share` is of provers, so it cuts off whole farms.
+
+## A farm's rules in full
+
+As of release 0.4.0. [The guide](../docs/guides/prover.md#many-machines-one-stake) has the outline.
+
+- **Names.** Without `--machine`, a daemon takes its host's name and the lowest number that is free there,
+  as in `oak-3fa9c2-1`. After a crash it takes the name that it noted in its home, or else one whose leases nobody works on, but none with a lease in a proof system that it does not run. Choose the names yourself if
+  daemons on one host differ in speed, or if a restart changes the host's name, as it does for some containers.
+- **A new machine waits for its first job.** An account's new machines are [measured one after another](../docs/scheduler.md), which can take minutes. `prover status` says how long.
+- **`coppice prover drain NAME`,** from anywhere, has that machine finish its jobs and exit with 0. A daemon of 0.3.0 takes it for a rival, as below.
+- **Metrics.** `coppice_prover_busy_slots` is the slots in use. Divide the rate of `coppice_prover_busy_seconds_total`, or of `coppice_prover_earned_total`, by that of `coppice_prover_slot_seconds_total`.
+- **One name, one daemon.** A second daemon with a chosen name is refused on the same host. On another
+  host it takes the name over, and the first finishes its jobs and exits with `machine_in_use`. With a default
+  name, the first takes another and goes on.
+- **Stake** covers the bonds of all machines, so stake for all their slots. Daemons that hold the owner's
+  key may each be given the same `stake`: one of them makes up a shortfall, whichever machine was slashed.
+- **`max_at_risk` is for each daemon.** The farm risks the sum.
+- **Misses are shared.** A new name starts with the farm's worst record, and no machine counts as more
+  reliable than the farm. So stop a machine that keeps failing.
+- An account has up to 1,024 machines. Beyond that a new name replaces one that is stopped or paused.
+  Once the stake has been withdrawn, all but the first are forgotten. A daemon that is still running announces itself again when the stake is back.
+
+Revoking a hot key stops every machine that it announced, and works however full the coordinators' disks are.

@@ -51,3 +51,35 @@ And a restore that an operator ends with `resume`, or that an earlier release ma
 - That it was enough to raise each floor to the backup's end. A node that had heard only older disks took an incarnation that the newest had seen, and was then stopped as restored (seeds 160001025 and 160001037). It now waits for that answer.
 - That a disk with no mark is of the first generation. A later rollback then took a marked founder's older backup for newer than a newcomer's. The last skip of serials in the data now counts too.
 - That removing overruling was only a deletion. Nodes with restored data and kept anchors served before any rival change, and with overruling gone would have made one that no anchor can follow. They now stop.
+
+## Rare cases for an operator
+
+As of release 0.4.0. [The runbook](../docs/runbook.md#roll-back) has the usual steps.
+
+| if | then |
+|---|---|
+| A member was away, or is restored from the lost history later | Start it. It moves its data to `data/set-aside-N`, and catches up. Delete that folder once the node is whole |
+| Such a member goes on waiting | Too few of those whom it trusts have signed. Stop it, and run the command there with `--set-aside`, on a copy of a member's `anchor.generation.toml` |
+| A member stays away, and the others stay `repairing` | They serve, but it may have a proof that they lack. Start it, or [remove it](../docs/runbook.md#replace-add-or-remove-a-node) |
+| A node restarts before the rollback is complete, and then waits | Stop it, and run the command there again |
+| Several machines have new addresses | List those under `[peers]` in each `node.toml`. Afterwards [move the nodes](../docs/guides/coordinator.md#replace-one) |
+| The backup is from the middle of a change of members | Its newcomers take part too |
+| The backup is from before [an upgrade](../docs/runbook.md#upgrade), or from the seconds after its switch | The nodes may run the earlier release: then upgrade again. Start every member. One that took no part must first run the command with `--set-aside` |
+
+## The rules in full
+
+A [rollback](../docs/runbook.md#roll-back) gives up all that came after a backup, on purpose. The network then uses Raft's terms again, so a log alone cannot show whether it is of the lost history or the new one.
+Each rollback therefore starts a *generation* (`protocol/generation.rs`).
+A majority of the backup's members sign its serial, which is the time in milliseconds, and the end of the newest backup's log.
+
+| rule | why |
+|---|---|
+| Each data directory names its generation. A disk from the backup's generation enters if its log ends no later than the backup's. Any other is set aside whole | All that such a disk has committed is in the backup |
+| No answers give a floor unless they reach the backup's end | No leader lacks an entry of it, whoever starts first |
+| On its operator's word, a node passes the gate once with a bare majority, empty disks included | It has promised nothing in this generation |
+| Messages carry the generation's digest, and only proofs pass between two generations | A member that was away cannot vote with its lost history |
+| Members show the generation to those that are silent. A node enters it unasked if it has signed it, or most of its anchor has, or its anchor has it already | Removed keys cannot roll a node back |
+| The nodes agree on a change that keeps the members and takes the generation's serial | It voids every lost change, and excuses the open leases |
+
+A history store keeps the lost history's volumes, and a node leaves out those that are not on its log's chain (`coordinator/storage/history/lineage.rs`).
+Earlier releases know of no generations. So one that begins on their data has no digest in its messages, and is shown to nobody: each operator installs it.

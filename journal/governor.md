@@ -47,3 +47,19 @@ Under the backlog all cores are busy, so only less CPU time for each job shorten
 The survey of blobs, which lists every proof of the open batches every 2 s, took about 2.5%. It was left alone, since a longer interval would delay repair.
 
 On the starved host, reads took up to 5 s, and three of 45 late marks reached readers 2.3 to 2.8 s after the deadline. That is a known issue.
+
+## The rules in full
+
+As of release 0.4.0.
+
+| a node's queue delay | the rate of offers that its *governor* asks for |
+|---|---|
+| over 300 ms | the recent peak of its throughput, times 300 ms over the delay |
+| under 300 ms | that peak, and headroom that grows while the queues stay short |
+| under 210 ms for a minute | no limit |
+
+Provers get some *grace* while a majority makes requests wait for over half a second, in its queues or for its links, and for a while afterwards.
+A valid proof up to 5 minutes past its expiry is then no miss, and is taken in a late batch too. The grace is judged when the delivery reaches the log, and shrinks meanwhile.
+The job is still reissued at the expiry, and a lease that brings no proof is still slashed.
+
+While requests queue, a node also sends proofs, log entries and digests in fewer and larger messages. The scheduler gives [scarce offers](../docs/scheduler.md) to waiting jobs before races.

@@ -55,3 +55,22 @@ Their tests are in `crates/coordinator/tests/storage`, except for the second, wh
   second run, the only flips that lost rows silently were in the journal, which fjall cuts short there.
   We called that harmless, because the coverage is cut short with it. That is true only of the newest
   journal: see [what went wrong](bugs/history-with-a-hole.md).
+
+## Damage, in full
+
+As of release 0.4.0. [The runbook](../docs/runbook.md#a-disk-is-damaged) says what to do.
+
+| the node finds | the node | you |
+|---|---|---|
+| A file with a torn or corrupt end | cuts the end off, and fetches that part again. A folder named `*.cut` beside each store keeps the latest 256 MiB of such ends, unless the disk is full | need do nothing |
+| Other damage | says so in its log, and fetches that part again. It sets a damaged history aside as `data/history.damaged-N`, and a log as `data/log/damaged/N` | delete those once `coppice status --wait` succeeds. If no peer has the history, stop the node and rename it to `data/history`: most of it may still be read |
+| A read that fails | deletes nothing. If for 10 s it cannot read its log, or open or compact its history, it sets that aside like damage, provided that a majority of the members is whole without it. If none is, it stops. For anything else it asks its peers, and shows `repairing` for what it lacks. It tries a segment of blobs again every 10 s, and nothing is written off until that works or you delete the file | start it again when the disk answers. If the error lasts, reboot the machine: after a failed sync a file may be unreadable until then. If it still lasts, give the node a new disk |
+| A write or sync that fails | stops. The next start writes those bytes again | start it again when the disk works |
+| A format that it does not know | leaves that store as it is, and exits with status 2 | run the version that wrote it. If no other version has run, start the node on an empty data directory |
+
+A worker's blobs are copied elsewhere once a read or a write has hung there for 10 s.
+
+After a failed sync, Linux keeps the bytes readable, and no later sync saves them. So at a start each store rewrites the files that may be unsynced, before it reads them.
+After a snapshot, a node serves none of its earlier history until it has followed the chain of pages back to it. Its peers answer meanwhile.
+
+Only bytes that were read, and are wrong, count as damage (`disk/lib.rs`). A read error [deletes nothing](../docs/runbook.md#a-disk-is-damaged).

@@ -101,3 +101,47 @@ An independent model listed these after testing on real processes. The question 
 | A link under 1 MB/s never takes a volume, or a store takes no writes | No loss. Only a volume that has been read back is evicted, and a node with a gap stays `repairing`. The guide now gives the limit |
 | Readers of a slow store use up the strangers' turns, and a peer serves old pages slowly | No loss: both only delay. Neither was measured |
 | Compaction in parts, for tables over 1 GB | It is fjall's own compaction, at the sequence number that fjall calls safe. `compaction_in_parts_frees_deleted_rows_and_keeps_the_others` checks every row of 8 MB. It has still not been run at its real size |
+
+## The rules in full
+
+As of release 0.4.0. [The guide](../docs/guides/history-store.md) has the outline.
+
+| key | meaning |
+|---|---|
+| `url` | The bucket, and any prefix. A node writes under `NETWORK/ADDRESS/` there, with a SHA-256 checksum, which Object Lock needs |
+| `local_bytes` | The most that `data/history` may take, and at least 1 GB. The newest history stays there, up to a quarter of it. The log and open batches come on top |
+| `endpoint` | The server. Leave it out for Amazon's |
+| `region` | The bucket's region. The default is `us-east-1` |
+| `credentials` | A TOML file that sets `access_key_id` and `secret_access_key`. Leave it out to use `AWS_ACCESS_KEY_ID`, `AWS_SECRET_ACCESS_KEY` and the other `AWS_` variables |
+
+Credentials are read at the start. The node asks no metadata service for any.
+
+History is written in *volumes* of about 16 MB, each named by its digest. A small *catalog*, which the node signs with its own key, leads to all of them by digests.
+The node reads a volume back when it has written it, and again just before it deletes the local rows. Every later read is checked against those digests.
+If anything but the node's current catalog is in its place, that is first copied under its digest, which the log gives. The object `former` lists the volumes of such catalogs, and the node looks there for whatever no peer has.
+Only those two objects ever change. Set no rule that expires objects, or that moves them to a class which must be restored before a read.
+
+| what happens | what the node does |
+|---|---|
+| The store is out, refuses writes, or answers 404 with anything but `NoSuchKey` | Batches, the log and recent reads go on. A read of old history goes to the peers, or fails with `unavailable`. Nothing is deleted, so the disk grows, beyond the bound if the outage lasts. About half of the bound is free for that |
+| An object is missing, unreadable, altered or swapped | The read goes to the peers, or fails with `unavailable`. The node shows `repairing`, and makes the object again from its peers. If no peer has that history, restore the object |
+| The catalog is missing, unreadable or altered | A running node writes its own copy again within a minute |
+| The catalog is unreadable at a start | The node shows the trouble, and stores nothing. It replaces the catalog after 15 s if it has its own copy and lacks no history. Otherwise it waits five minutes, and until it or a peer has all of history |
+| The disk is wiped, or restored from a backup | The node takes up its catalog, if the signature is its own and the history is that of the replicated log. It copies only what came after |
+| Both the disk and the catalog are lost, or the node has a new key | All of history goes from the peers to the store, past the disk. The node is `repairing` until then |
+| A proof that was [written off](../docs/data-plane.md#what-is-lost) turns up | Within about a minute of getting it, the node writes its volume again |
+| The network is rolled back | The node leaves out the volumes of the lost history. They stay in the bucket |
+
+After each start, and after any damage, a node is `repairing` until it has seen every object that its catalog names. That takes one request for each volume, 32 at a time.
+If the store is out for the first 10 s, a node that has seen this bucket before, and knew of no damage, is whole all the same. No change of members counts on its copy until the store is back.
+
+Releases before 0.4.0 percent-encoded a prefix's letters outside ASCII, and marks such as `~`: `~team` became `%7Eteam`. The node still reads there what it finds nowhere else, so keep or copy both folders.
+
+Release 0.2.0 could keep recent final proofs only in the store, and did not fetch them when the store was given up. After the upgrade, a node that has or had a store looks through its disk once,
+and fetches what it lacks from its store or its peers. If no node has a proof any more, give one node its old bucket back.
+
+- A read of old history takes a few requests to the store in turn. A page of a rarely used account takes that for each 32 volumes with one of its entries.
+- A request may take 3 s, and a second more for each MB. Over a slower link nothing is stored, and nothing leaves the disk.
+- A running node samples one volume a second, which finds a missing one. An altered byte is found only when its block is read.
+- The catalog takes about 20 bytes for each account that is active in each of its few dozen parts, and is written with every volume.
+- It has been tested against SeaweedFS over HTTP, and not against Amazon's S3. No `local_bytes` above 2 GB has been run, and much larger tables are compacted in another way.

@@ -51,7 +51,7 @@ balance must match the books at some entry between two readings of the totals.
 
 These were open then. Each has its own entry now: [kept requests](bugs/refused-then-applied.md) and [claims](bugs/kept-claim.md), [hidden leases](bugs/hidden-lease.md),
 [made-up offers](bugs/swamped-daemon.md), [short leases](bugs/leases-too-short-for-the-network.md) and [false ledgers](bugs/false-ledger-audit.md).
-[The guarantees](../docs/outside-the-model.md) say what a liar can still do.
+[The guarantees](../docs/limits.md) say what a liar can still do.
 
 - A signed request stays valid until its nonce is used or its offer is gone. A gateway can keep one
   that it said was refused, and send it later. For a claim that works only while the job still
@@ -65,7 +65,7 @@ These were open then. Each has its own entry now: [kept requests](bugs/refused-t
 
 ## Why each of the rest stays
 
-This is the list at release 0.4.0, with its reasons. [The manual](../docs/outside-the-model.md#a-lying-coordinator) has the short form.
+This is the list at release 0.4.0, with its reasons. [The manual](../docs/limits.md#a-lying-coordinator) has the short form.
 
 One liar can still:
 

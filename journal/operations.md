@@ -39,3 +39,8 @@ binary search would take longer, since its runs must follow one another, and lat
 in a single seed. In `storm.toml`, 304 provers at 99% load keep every batch on time, with a p99 of 424 s
 and a backlog that never clears. A short run flatters such a fleet, so the answer is the least one that
 is also at most three quarters loaded: 406.
+
+## Logs never block
+
+Nodes and provers log to standard error, and `COPPICE_LOG` sets the filter. Neither waits for a reader of its log. Each keeps up to 4 MiB
+of unread lines, drops the rest, and logs `lines were dropped`, with their number, once the reader is back.

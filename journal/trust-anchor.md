@@ -68,3 +68,21 @@ then stopped as *diverged*, with advice to empty its disk. Now it stops only if 
 
 Since then, a removal is [reported complete](bugs/removal-reported-early.md) only when no member can be misled, and
 [a cancelled newcomer](bugs/cancelled-newcomer.md) counts as removed. Each era also [proves that it was completed](bugs/learner-s-false-anchor.md).
+
+## A forgotten change, in full
+
+As of release 0.4.0. [Recovery](../docs/recovery.md#the-trust-anchor) has the outline.
+
+A restore of a whole machine brings back an old anchor. So the others remember for it (`coordinator/membership/later_era.rs`):
+
+1. Members show the promotion to every member whose readings have stopped. Clients show it to every coordinator that answers from an earlier era.
+2. The node checks each promotion against its saved anchor, and saves the first and the latest. It relays them to the members in that anchor, and shows them to any peer that asks who the members are.
+   A newcomer that is not past its boot gate does the same with its own promotion, since it may have voted after its backup.
+3. The node answers nothing until it has applied that change. Its boot gate starts again, with the members of that change.
+
+If nobody is in reach, the node waits for [an assurance](../docs/recovery.md#assurances).
+
+The anchor proves only the first change after it, since the signers of later changes may have been removed too. So the node follows later changes provisionally,
+and gives them up for a better attested chain (`coordinator/membership/branches.rs`).
+
+A node never serves from a log that lacks its anchor's era. If a restore is meant to stand, a majority signs a [rollback](../docs/recovery.md#generations).

@@ -95,3 +95,28 @@ The comparison had visited each field twice at every level of maps. The memory w
 A replica that must not be captured first returned a snapshot that never completed. That is sound in 0.1.1, which is about to end. But Raft builds
 one snapshot at a time, so a node that later took up a peer's state would never have taken another. Reading showed that before any run did, and
 the state machine now says whether it can be captured.
+
+## Rare cases for an operator
+
+As of release 0.4.0. [The runbook](../docs/runbook.md#upgrade) has the usual steps.
+
+An older network passes through each release in between: 0.1.1, 0.2.1 and 0.3.0. A majority runs `coordinator upgrade` once for each switch.
+Until the nodes show 0.3.0, run all other commands with `coppice-0.3.0`.
+
+| if | then |
+|---|---|
+| `coppice dev --data-dir` resumes a network of an earlier release | It stays on that release. While it is up, run `coordinator upgrade --config DIR/node-N/node.toml` for three of its nodes. Their password is `coppice` |
+| You want to go back before the switch | Restart the node with the old release's `coppice`. A consent stays valid for a day, so have nobody else consent |
+| You want to go back after it | You cannot: the old release would lack acknowledged writes |
+| An earlier release that the node needs is not beside `coppice` | The node exits, prints the command that installs it, and changes nothing |
+| A new command fails with `malformed` and `missing` | The network still runs a release that lacks that request. Repeat it after the switch |
+| `coordinator upgrade` says `node_not_restarted` | Restart that node with the new `coppice` |
+| A node has not been restarted by the switch | It exits, or serves nothing if it was away for over a minute then. Install the binaries, and start it. While such nodes are a majority, the network waits |
+| A node is down at the switch, or crashes in it | Start it with the new binaries. It catches up by itself |
+| A disk is lost, or restored from before the switch | Start the node, with its present settings. It catches up by itself |
+| `coordinator upgrade` says `change_under_way`, and that change does not end | A majority runs `coordinator cancel`. Then upgrade, even if the cancellation does not end either |
+| Every node of 0.2.0 panics with `the amendment has counted the batch` | Start the nodes with `coppice-0.2.1`, which applies that entry. Then upgrade |
+| Every node has been down for over an hour, or a network of one or two starts the new binaries with no [watermark](../docs/runbook.md#the-watermark) | It [waits for its operator](../docs/runbook.md#a-node-waits-for-its-operator) |
+| The nodes keep no [watermark](../docs/runbook.md#the-watermark) | The switch counts as a reboot of all of them, so every member must be up |
+| `node.toml` has a setting that is new in this release | It has no effect until the switch. The previous release is given only its own settings, in a file in the data directory |
+| A genesis file or a data directory is of a version that the node does not know | The node stops, says why, and changes nothing. Run the release that wrote it |

@@ -1,7 +1,7 @@
 # Bugs
 
 One file for each: how it showed, its cause, the fix, what that cost, and its test. What is still open of them is in
-[the known issues](../../docs/known-issues.md). [One table](../cost-of-fixes.md) sums up the costs.
+[the known issues](../../docs/known-issues.md), with [their seeds and runs](open.md). [One table](../cost-of-fixes.md) sums up the costs.
 The outside cases that they name were scripts for real processes. Commit `388aeff` has them, in `testing/outside/cases`.
 
 ## Lost data, and damage that lasts

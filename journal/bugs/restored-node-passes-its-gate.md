@@ -40,4 +40,4 @@ All are judged by reading, and none was staged.
 |---|---|
 | A long pause at the switch; elections and growing memory under load | No loss. They cost time, and a crash in the hand-over leaves the log as it was |
 | A rollback to backups of 0.1 is not carried out until the network upgrades again | It loses nothing beyond what the rollback gives up |
-| A client takes an unreadable folder of notes for no notes | No loss by itself. That client is like a new one, which only a restore [outside the model](../../docs/outside-the-model.md#old-disks-and-restores) or a former majority's keys can mislead. Not fixed |
+| A client takes an unreadable folder of notes for no notes | No loss by itself. That client is like a new one, which only a restore [outside the model](../../docs/limits.md#old-disks-and-restores) or a former majority's keys can mislead. Not fixed |
