@@ -58,6 +58,7 @@ Many entries end with the exact rules and rare cases that the manual leaves out.
 - [Certificates, and how a contract learns of new members](certificates.md)
 - [One poster of transactions, with no file](poster.md)
 - [The bridge's part of the market, and what is left to wire up](bridge.md)
+- [What real systems do, and what we took](other-systems.md)
 - [The stand-in proof](stand-in-proofs.md) · `9f0af52`
 - [A stand-in that carries its seals, and what spans leave of the profile](recursive-stand-in.md)
 - [What single jobs cost since spans](single-jobs-cost.md)
@@ -155,6 +156,7 @@ Many entries end with the exact rules and rare cases that the manual leaves out.
 - [Where the time goes at full size, on separate machines](where-the-time-goes.md)
 - [The target on separate machines: the slowest worker sets the pace](the-target-on-separate-machines.md)
 - [The figures of release 0.1.0, and what a hundred times the load would need](figures-of-0.1.md)
+- [The smaller figures of release 0.4.0](figures-of-0.4.md)
 - [A check from outside](outside-check.md)
 - [The smaller changes of each release](smaller-changes.md)
 - [An attack by a stranger to the code](attack.md) · `ba44250`

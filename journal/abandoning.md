@@ -73,3 +73,12 @@ takes it from the verdicts as it does the manifest.
 The new move changed the inputs of the market's fuzzer, and one then ended with "a batch is open, a
 prover is idle, and nothing happens". The market was right: a checkup had said that the checkers were
 out, and the fuzzer never said that they were back. It now does so before it finishes the batches.
+
+## Abandons that come too early
+
+Put the digest of the first batch's data in `Abandon.data`, so that it can drop no other batch. An abandon that comes
+before its batch or its epoch is refused, and those very bytes are then void for good: once the batch exists they get
+`stale_abandon`. Sign another, with `data` or a new expiry. A rollup remembers the 16 void abandons that are nearest to their
+batches. Of any others it keeps the range of epochs and numbers, and within that it takes only abandons that have `data`. A coordinator that lies can skip this, so [confirm a refusal](../docs/api.md#a-final-answer).
+
+`wrong_start` is for good under that number and epoch. A `rewind` to the last final batch stays on the present fork.

@@ -12,7 +12,7 @@
 
 Five coordinators and four machines for the provers, each a VM with 8 AMD EPYC vCPUs and 32 GiB.
 Their traffic went through tunnels that use the VMs' own CPU, about 0.7 of a core on each coordinator.
-Follow [the guide](../docs/drills.md), with `retention = "15s"` in each `node.toml`:
+Follow [the guide](../docs/testing.md#drills), with `retention = "15s"` in each `node.toml`:
 
 ```sh
 coppice drill prepare scenarios/real-bytes.toml --hosts ash,elm,fir,oak,yew --shares 4 --out plan

@@ -35,3 +35,29 @@ The coordinator does the comparing, so each call is judged, also after a silent 
 - *No sync.* The set is the file's name, so an update is one creation and one removal, which a journalling file system keeps in order. A sync would be in the way of every write.
 
 A daemon's note is as old as its last question to a majority. So a daemon may not notice a restore that loses only its own latest rewards.
+
+## The rules in full
+
+As of release 0.4.0. [The API](../docs/api.md#whom-a-client-believes) has the outline.
+
+Those who were once a majority, such as a sole founder or the holders of removed keys, can say that they are still the
+members, or sign for successors of their own. So the SDK asks all of your URLs, and all members that they name, for their
+chain of eras. A later chain wins over any number of earlier ones. If two chains part, an answer needs half the members of
+each, and otherwise there is none: leave out the URLs of former members. The command line and the daemon note each era, the founders' too, in
+`anchors/` under `$COPPICE_HOME` or `~/.coppice`, and never go back on it; `Builder::anchors` does that in the SDK. Given the network's id, they also dial
+the members in their latest note. Without it, only [the daemon](../docs/guides/prover.md) does, to save its leases.
+A URL that names no address, and that was never a member's published one, votes as whichever member it says it is.
+
+**Your URLs are a fence.** The SDK takes no answer, not even to a read or on a daemon's stream, from a coordinator in whose chain half or more of
+the addresses in your URLs were never members. So machines that were restored from before those joined cannot deceive it, whatever program they run.
+The call ends as `unreachable`, with exit status 5, and names those addresses. Former members count as members, so an old list goes on working, and a newcomer
+counts once its era has begun. Give every present member, with its address, and renew the list after a change.
+
+A coordinator that is restored with release 0.1 names no era, so the SDK ignores such answers once it has confirmed an upgrade.
+
+This costs no call. The command line, the daemon and `Builder::anchors` note each set in `anchors/`, as the name of an empty file, so any number of processes can share that folder.
+A note covers the last answer that a majority gave on that machine. It is not synced, so a power cut there can leave an earlier one. Release 0.3.0 names no head.
+
+`coppice status` exits with 1 and the code `split` if for three seconds two coordinators lead, or one serves without a change of members that another has.
+
+A name may have several addresses. Clients, coordinators and workers try the next one after 250 ms, and keep the first that answers.

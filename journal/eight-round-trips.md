@@ -62,3 +62,60 @@ So **BBR on each socket is most of the gain on stock hosts, and ballast most of 
 - The first drill warmed no prover. A new daemon says hello before it has staked, so its connection was a stranger's until its first offer. `Warm` now brings the hello again, and is tried for half a minute.
 - Every pushed offer of leaves was to be a notice. But only a first offer has one, and the seeded simulation found proofs that were paid under a second attempt which nobody had been seen to send.
 - A leaf that began on a notice was to hold its claim until its inputs had come. For a daemon without caution that turned a failure into a pass, and the simulation noticed. It now follows the rule of any offer.
+
+## The rules in full
+
+As of release 0.4.0. [Real time](../docs/real-time.md) has the outline, and what a prover must do.
+
+| shortcut | what it saves | code |
+|---|---|---|
+| Inputs are pushed | the fetch | `coordinator/replica/pushes.rs`, `client/pushes.rs`, `prover/pushed.rs` |
+| A delivery is its claim | the wait for the claim's answer | `market/commands/claim.rs`, `market/commands/deliver.rs` |
+| A merge starts on a notice | the wait for the offer | `scheduler/notices.rs`, `market/notice.rs`, `prover/session/notices.rs` |
+| Leaves start on a notice | the batch's commit and confirmation | `coordinator/log/foresight.rs` |
+| Verdicts on a batch, its witnesses or its root go straight to the leader | the way back to the gateway | `coordinator/vetting/express.rs` |
+| Connections are warm | TCP's slow start | `protocol/tcp.rs` |
+
+Inputs leave before their offer is confirmed, so they count only if they have the offer's `input_digest`. The daemon waits for 0.5 s, and 1 s more for each 4 MB.
+Then it fetches them, and closes the stream for a while.
+
+| a majority finds it bad | it is slashed as any forgery, even if its offer has lapsed meanwhile. If its hot key was revoked during the check, it costs only the bond, or the price of keeping it as evidence if that is more |
+
+The machine that gets the first offer of a merge's left child has the merge's notice, if it has announced the capability `notices` and is not slow.
+The same goes for a crown and its leftmost child. The notice then names the whole crown, with a slot for each merge of its row.
+A few merges are kept for [trials](../docs/scheduler.md) instead. A notice is void if its machine does not win that child, or holds the proof back.
+
+Its gateway sends the notice once each child of the row is accepted, or has passed that gateway's own check. The notice is the `Assignment` that the merge will probably get.
+
+- **It reserves nothing.** The merge runs in the slot that its left child leaves. It waits for its turn like any job, and goes elsewhere if another job has taken the slot.
+- **It risks nothing.** If the offer comes before the proof is made, the daemon claims it. Otherwise the delivery is the claim, and the gateway holds it for up to 2 s, until the offer is made.
+- **Dropping it is a miss,** whether the offer then lapses or a rival wins first. A crown's counts as two.
+- **It may be wrong.** If the log accepts a rival's child, the merge starts again. Reports count the discarded proving in `extra_work`.
+
+**Leaves have notices too.** When a member writes an entry with a tight batch or its witnesses, it applies its uncommitted entries to a copy of the market, and pushes the leaves' offers as notices.
+They are the very offers that will come, unless a new leader drops the entry. Leaves that are first offered later bring their offer as a notice with their inputs. The daemon claims only on a confirmed offer.
+
+Once some window is short, each new connection carries filler bytes in doubling rounds: up to 16 MiB for each lane of proofs or batches between coordinators, and 3 MiB for each of a staked prover's slots, counted as 2 to 8 (`Warm`).
+The rounds end early on a line that is thin, busy or under 10 ms. A prover pays for them as for any bytes. An operator's connection, and those between workers, are warmed only by their first batch.
+
+The scheduler measures how long claims take, which is 3.5 round trips. A job of a tight batch gets a second machine once its proving and its round trips should be over.
+A job is *brief* if its proving takes no longer than a claim.
+
+| the first machine has | the job is raced after |
+|---|---|
+| a brief job, and has not claimed it | 3.5 round trips |
+| a brief merge, and had its notice | 3.5 round trips, or 1.5 and the proving |
+| any other brief job | 4.5 round trips and the proving |
+| a span | 4.5 round trips and its proving |
+| a longer job | 4.5 round trips and twice the proving, or [when it is due](../docs/scheduler.md) |
+
+A window may have no room to find out about a stall. A span then gets a copy at the last moment at which that can meet the deadline, unless races have used half of what the budget can bear.
+
+At round trips of 150 ms, a stalled leaf of 200 ms is raced after about 1.1 s (`scenarios/drills/brief-stalls.toml`).
+Each wait has a margin for the claims' jitter. While races waste more than their budget, the waits grow by up to 60%. A machine's first job, and a network's first 48 claims, go by the usual times.
+
+- Each long proof of a tight batch goes to every member, and not only to a majority. Members that are off duty and busy leave the check to the others, unless a notice of one of their own machines waits for it.
+- While its inputs are pushed, a daemon starts every call at its own gateway. If that gateway freezes, the calls wait for their hedges.
+- An operator's batch takes up to five more round trips if it is sealed within about a dozen of the last. The SDK is then still asking whether that batch would be accepted.
+- A tight batch, its witnesses and its root are logged twice. The second record is a repeat.
+- On a host without BBR, Linux forgets a connection's speed in each pause, and a block takes twice as long. [The TCP settings](../deploy/sysctl/60-coppice.conf) cure that too.

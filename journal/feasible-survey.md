@@ -84,3 +84,19 @@ These are seeds 1 to 28 at 0c25fbc.
 
 Any added rollup changes the simulator's later draws. So where a scenario has misses without the tiny rollup, a small
 rise can be chance. The scenario is left out if the reference cannot serve it with the tiny rollup.
+
+## The survey's options
+
+The survey draws scenarios around 14 themes that were chosen to hurt, and simulates them. A scenario is *feasible* if a separate
+reference scheduler finishes every batch within 80% of its window, and only those are played. `--binary PATH` judges
+another build, `--new-keys` also draws `leaf_spread`, `hurry` and `machines`, and `--write DIR` saves the files.
+With `--servers`, every fleet is servers of 4 to 32 slots beside provers of one. The reference leases only single jobs.
+
+With `--conditions`, a second fleet of one to four times the size refuses the scenario's rollups. It has rollups of its own, whose jobs any machine takes.
+
+With `--gangs`, 301 or more of 600 provers are honest, and three rollups use up to three quarters of their capacity. The rest
+are up to three gangs, of any speed, slots, stake and mix of misbehaviour, which may behave well at first.
+
+At `b326ff67`, 188 of the seeds from 300001 to 300200 are feasible. None has a late batch, and the extra work is 4.0%.
+
+`--properties` checks rescaling, slow provers and a tiny rollup.

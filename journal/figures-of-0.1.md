@@ -100,7 +100,7 @@ times the CPU, counting all five coordinators. The broker used 1.3 to 1.4 cores.
 
 ### Several machines
 
-[Drills](../docs/drills.md) says how to play a scenario on them. Each coordinator had 8 cores.
+[Drills](../docs/testing.md#drills) says how to play a scenario on them. Each coordinator had 8 cores.
 
 #### The brief, literally
 

@@ -43,3 +43,35 @@ None came from the guided runs. The fixed inputs found two, and reading for the 
 **A wrong guess.** `peers` tripped assertions inside openraft, and we read its replication code for a
 bug. The fault was ours: messages had gained a version byte, so the target was garbling Raft, and
 `raft` was passing with no seeds at all. Both now fail loudly if that happens again.
+
+## The targets
+
+As of release 0.4.0. `cargo test -p coppice-fuzz` runs each briefly, on the same inputs each time.
+
+No target may panic. Beyond that:
+
+| target | input | what must hold |
+|---|---|---|
+| `market` | a genesis, a mixed fleet, and a run of commands and amendments | A refusal changes nothing, nor does a repeat. A snapshot has the same future. Indexes agree with leases, and the ledger with its entries. Every reward and slash is deserved. A quote foretells each submission's answer. A batch is final or abandoned, never both. No job waits for nothing beside a machine that may take it. Every batch can still be finished |
+| `bridged_market` | the same with a bridge, and true or false sightings | the same. If all are true, a model of the contract takes every sheet, and pays everybody |
+| `protobuf` | every API message, and errors | what is accepted means the same when sent on |
+| `request` | a signed payload, or a whole request | only what was signed opens |
+| `json` | the fields of a URL, or any answer | it can be spelt as JSON |
+| `record` | a record of the log | no change adds a signer |
+| `sighting` | a member's record of the bridge | only what was signed opens |
+| `snapshot` | a saved market | it reads back as it was saved |
+| `anchor` | the trust anchor that a stranger shows | no change gives a vote or takes one |
+| `raft` | a message or answer between replicas | one peer cannot open the boot gate |
+| `peers` | how to garble one node's vetting and repair | the others finish a batch |
+| `storage` | how to damage blob segments and history rows | no wrong blob is served, even after repair from that disk |
+| `log_files` | how to damage the log and the snapshot file | no damaged snapshot is taken up |
+| `transactions` | a batch | it has one encoding, and the leaves cover it |
+| `proof`, `final_proof` | all that a checker is given | only what was really proved passes |
+| `backend` | a call to a backend, or its reply | what is accepted means the same when sent on |
+| `genesis`, `scenario`, `config`, `keystore` | the file | what is accepted can be used |
+
+The Plonky2 backend is a workspace of its own, so its decoder has a property test there instead:
+`backends/plonky2/src/tests/decoder.rs`.
+
+Two things are out of reach on purpose. Raft is never lied to past its gate, and a snapshot that
+passes its checksum is believed. Coppice trusts both.

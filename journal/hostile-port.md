@@ -79,3 +79,37 @@ whether those proofs had left their starved provers in time. (Moving them hid
 - A `Hello` does not expire. A coordinator that has seen one can use it to displace that prover's
   streams elsewhere, which costs the prover a reconnection each time. It has since got [a serial](attack.md#the-second-attack),
   [a coordinator's name and an expiry](bugs/refused-then-applied.md).
+
+## The limits in full
+
+As of release 0.4.0. [The API](../docs/api.md#limits) has the table.
+
+A connection is a *stranger* until it opens `Work` for a staked prover, or sends a claim, a give-back, a delivery
+or a batch that the market is waiting for. Then it is a *regular*, of which an account has 8 on each
+coordinator. A farm has 8 for each machine that it has a minimum stake for, or 2 for each that has a bond
+locked, whichever is more. Strangers never use up what regulars need, even from the same address.
+
+Everything costs, over gRPC or [plain HTTP](../docs/api/http.md): a call counts as 16 KiB, an order or
+announcement as 64 KiB more, and bytes count both ways. A list or a tree costs half a call more for
+each record, and a tree as much again for each job. So does a stream or page of history, except that
+entries of the whole ledger cost an eighth as much. A connection that overspends is slowed, not refused.
+
+Regulars leave strangers a quarter of the connections, up to the strangers' limit. Provers may have seven eighths of
+the rest, and so may operators. A connection that finds no place as a regular stays a stranger, and the node logs a warning.
+
+- Half of that memory is the room for pages, inputs, final proofs and slashes. An answer takes its share before it
+  is read, and keeps it until it has been sent. When there is no room a read waits, and whoever asks for least
+  goes first. While anybody waits, a connection is closed if it falls 2 s behind the rate at which it would
+  take all its answers in 64 s. An answer in JSON counts four times.
+- A message is at most 8 KiB, unless it is a proof, a chunk of a batch or a heartbeat. In `Deliver`,
+  `request` must come before `proof`, as protobuf libraries write it: a stranger's proof is read only
+  once its request has been found good.
+- A batch is read only if the balance covers its handling fee and its escrow, or with a backend the least
+  that its escrow could be. An account may have 256 MiB of uncommitted uploads at the default rules.
+  The proofs of its claimed leases do not count.
+- A coordinator has 512 MiB for the batches that it has in hand, and as much again for proofs. Copies of a request count
+  once, and an account gets no more than it leaves free. Beyond that an upload is `busy`, though a proof [gets its receipts](../docs/arrivals.md#when-there-is-no-room).
+- A coordinator vets one batch 8 times, and then once a second. Further tries are `busy`.
+- An upload fails when it falls 10 s behind 16 kB/s. A connection has 2,048 calls at once.
+- A connection is closed if it makes no call in its first 10 s, or later none for two minutes.
+- An address may start 10,000 handshakes at once, and then 2,000 a second. Further ones wait their turn, or are closed if the seats are full.

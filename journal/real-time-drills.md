@@ -16,7 +16,7 @@ The first cure at first covered only calls with bytes. But a short proof rides o
 ## Races by round trips
 
 The usual due time has a margin in proportion to the whole expected time, of which round trips are most. But round trips hardly vary.
-So [a tight batch counts them](../docs/real-time.md#races). At first only brief jobs did. A stalled leaf of 0.7 s in `real-time.toml` then still waited 3.0 s, while honest ones were accepted within 1.8 s.
+So [a tight batch counts them](eight-round-trips.md#the-rules-in-full). At first only brief jobs did. A stalled leaf of 0.7 s in `real-time.toml` then still waited 3.0 s, while honest ones were accepted within 1.8 s.
 
 The count assumes that a proof crosses in half a round trip, and [over real TCP](real-tcp.md) a long one may not. Every merge would then be raced. So the racing budget stretches these waits. That has not been tried over real TCP.
 

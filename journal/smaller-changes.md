@@ -53,7 +53,7 @@
 - One rollup can send about three times as many witnesses a second over a long line. The SDK then holds up to 512 MiB of them.
 - With a window of up to 30 s, the SDK sends witnesses right behind their batch, which saves their round trips. An upload for a batch that is still to come gets `not_awaited` only after 2 s.
 - A prover reads long inputs at whichever worker of its coordinator has them, so they cross the network once less.
-- Drills play a scenario's `sites`, and with `tcp` or `mbit` they use [real TCP](../docs/drills.md#the-network). They report bytes and CPU time for each leaf. The metric `coppice_port_bytes_total` is new.
+- Drills play a scenario's `sites`, and with `tcp` or `mbit` they use [real TCP](../docs/testing.md#drills). They report bytes and CPU time for each leaf. The metric `coppice_port_bytes_total` is new.
 - A leader whose path drops long packets, as behind a wrong MTU, is replaced. Such a path used to halt the network.
 - **An expired lease can be [made good](../docs/leases.md#making-good).** A valid proof saves its bond for five minutes, or for the lease's length again, unless the batch goes late with the job unproved.
   So slashes for stalls, the last refund of an abandoned batch and amendments come that much later. A delivery after the expiry or a late give-back, and a give-back after the expiry, are now taken.

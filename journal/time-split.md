@@ -12,3 +12,9 @@ A report must come from clients alone, so a drill observes other moments: it kno
 A walk forwards would count twice the time in which a merge is proved while its children are still being committed.
 
 **What it cannot say.** On a batch's page a proof's upload counts as proving. In a report a queue of checks counts as consensus.
+
+## What the parts include
+
+- The figures are one coordinator's own measurements. Each coordinator knows the last 10,000 batches that it has followed since its start, and answers `not_found` for any other. It has not followed a batch during which it fell behind the log, or its clock was wrong.
+- No coordinator sees a prover finish, so `proving` includes the proof's upload. A prover's start is inferred from its claim.
+- An error in the `sealed_at` that an operator gives counts as `transfer`. So does the time in which a prover loads and executes a rollup's program before its claim.

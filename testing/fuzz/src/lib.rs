@@ -1,7 +1,7 @@
 //! Fuzz targets for the market and for every decoder.
 //!
 //! A target is a function of bytes that panics if it finds a bug. `cargo test` gives each a fixed
-//! run of inputs, and `cargo xtask fuzz` gives each to libFuzzer. See `docs/fuzzing.md`.
+//! run of inputs, and `cargo xtask fuzz` gives each to libFuzzer. See `docs/testing.md`.
 //!
 //! Random bytes seldom get past a decoder's first field. So a target either starts from `seeds`
 //! that the real encoders wrote, or reads its input as `dice` that choose what happens next. The

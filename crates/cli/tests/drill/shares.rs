@@ -1,4 +1,4 @@
-//! A drill in shares, as docs/drills.md tells it, with loopback for the machines.
+//! A drill in shares, as docs/testing.md tells it, with loopback for the machines.
 
 use std::fs;
 use std::io::{BufRead, BufReader};

@@ -14,7 +14,7 @@ use crate::output::Output;
 
 const DETAILS: &str = "\
 Data and logs go to a directory under TMPDIR, which is kept if the drill does not pass.
-The subcommands spread a drill over several machines: see docs/drills.md.
+The subcommands spread a drill over several machines: see docs/testing.md.
 
 Examples:
   coppice drill scenarios/calm.toml --duration 2m
