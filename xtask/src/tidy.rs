@@ -15,13 +15,7 @@ const SWITCHES: [&str; 3] = ["ignore", "allow(dead_code", "allow(unused"];
 
 /// Where files still import each other in circles: a crate, and how the name of each module in such a
 /// circle begins. Take an entry out to see its circles, and add none.
-const WITH_CIRCLES: [(&str, &str); 5] = [
-    ("crates/client", ""),
-    ("crates/coordinator", "storage::"),
-    ("crates/lab", ""),
-    ("crates/market", ""),
-    ("crates/scheduler", ""),
-];
+const WITH_CIRCLES: [(&str, &str); 2] = [("crates/client", ""), ("crates/scheduler", "")];
 
 pub(crate) fn check(root: &Path) -> Result<()> {
     eprintln!("==> tidy");

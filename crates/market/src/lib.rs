@@ -31,7 +31,8 @@
 //! - Steps that several commands share: `lease/` takes a lease from its offer to its end, and
 //!   `finality` a batch. `lease/offer.rs` checks each offer that the scheduler proposes.
 //!
-//! The state is in parts. No part knows the `Market`: each takes what else it needs as arguments.
+//! The state is in parts, each of which takes what else it needs as arguments. A step that changes several
+//! is a method of the `Market`, in the file of its topic.
 //!
 //! | part | what it holds |
 //! |---|---|
@@ -85,6 +86,7 @@ mod view;
 
 pub use amount::Amount;
 pub use backpressure::{Footprint, Space, Workload};
+pub use batch::{FailureReason, ObjectionSummary};
 pub use bridge::*;
 pub use clock::{JournalLoss, MAX_CLOCK_SKEW, MonotonicClock, Stagger};
 pub use command::*;
@@ -101,9 +103,8 @@ pub use lease::claim::Claim;
 pub use lease::open::{Attempts, OpenLease, OpenPhase};
 pub use lease::uncleared::ClearanceVote;
 pub use ledger::entry::{Entry, Pot, Reason};
-pub use market::Market;
 pub use membership::*;
-pub use objection::{FailureReason, Objection, ObjectionSummary};
+pub use objection::Objection;
 pub use plan::{BatchPlan, LeafPlan, LeafPlans};
 pub use provers::{
     Conditions, MAX_MACHINES, MachineReport, Outlook, Performance, ProverPage, ProverReport,
@@ -117,3 +118,55 @@ pub use rules::{BatchFees, Rules};
 pub use settled::*;
 pub use verdict::*;
 pub use view::*;
+
+use std::collections::BTreeSet;
+
+use coppice_pages::{Page, PagedMap};
+use coppice_proof::{BatchId, SystemName};
+use coppice_scheduler::Scheduler;
+use serde::{Deserialize, Serialize};
+
+use self::account::Accounts;
+use self::backpressure::Backpressure;
+use self::clock::Clock;
+use self::commands::consents::AppliedConsents;
+use self::commands::custody::Custodians;
+use self::governance::Governance;
+use self::lease::GivenBack;
+use self::ledger::Ledger;
+use self::panel::Panels;
+use self::provers::Provers;
+use self::rollup::Rollups;
+
+/// The replicated state machine. Its size depends on accounts and open work, never on history.
+///
+/// A field that can grow must be [paged](coppice_pages), here and in every part. Otherwise each command hashes all of it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Market {
+    rules: Page<Rules>,
+    systems: Page<BTreeSet<SystemName>>,
+    /// See [`Genesis::span_systems`].
+    span_systems: Page<BTreeSet<SystemName>>,
+    faucet: Option<Amount>,
+    membership: Page<Membership>,
+    governance: Page<Governance>,
+    applied_consents: AppliedConsents,
+    /// Of the price in force and those of the open batches. A machine with a higher floor is priced out.
+    highest_price: Amount,
+    clock: Page<Clock>,
+    ledger: Ledger,
+    accounts: Accounts,
+    rollups: Rollups,
+    provers: Provers,
+    scheduler: Scheduler,
+    panels: Panels,
+    backpressure: Page<Backpressure>,
+    given_back: GivenBack,
+    /// Of each batch that awaits custody.
+    custodians: PagedMap<BatchId, Custodians>,
+    /// Only the genesis makes one.
+    bridge: Option<Page<Bridge>>,
+    /// What the command being applied has caused so far. Empty between commands.
+    #[serde(skip)]
+    events: Vec<Event>,
+}

@@ -15,42 +15,18 @@
 //! So a false batch costs each prover under one execution an hour, and a prover cannot pick the leaves that it likes.
 //! The operator hears of the first objection at once. Only a [panel](crate::panel) makes a job failing.
 
-use coppice_pages::PagedMap;
-use coppice_proof::{Address, BatchId, Digest, JobId, Position};
+use coppice_proof::{Address, BatchId, Digest, JobId};
 use coppice_scheduler::Objector;
-use serde::{Deserialize, Serialize};
 
 use crate::batch::Batch;
 use crate::lease::{Lease, State};
-use crate::{BatchChange, FailureCause, LeaseId, Market, Span};
-
-/// How many provers' reasons are kept for one leaf. The most common of them is shown.
-const REASONS_KEPT: usize = 16;
+use crate::{BatchChange, FailureCause, FailureReason, LeaseId, Market, Span};
 
 /// A leaf's first objector is tried again after so many lease allowances: 20 s by the default rules.
 const FIRST_RETRY_ALLOWANCES: u64 = 2;
 /// Each report doubles that wait, up to so many times: 85 minutes. Inputs that were rejected are unlikely
 /// to pass later, so their objector waits that long at once.
 const MOST_RETRY_DOUBLINGS: u32 = 8;
-
-/// A backend's words on a failed job: at most [`FailureReason::MAX_BYTES`] of printable ASCII.
-#[derive(Clone, Debug, PartialEq, Eq, derive_more::Display, Serialize, Deserialize)]
-pub struct FailureReason(String);
-
-impl FailureReason {
-    /// About three lines of a terminal.
-    pub const MAX_BYTES: usize = 240;
-
-    /// The start of a stranger's `text`, on one line, with `?` for each character that is not safe to print.
-    pub fn new(text: &str) -> FailureReason {
-        let safe = |character: char| match character {
-            '!'..='~' => character,
-            _ if character.is_whitespace() => ' ',
-            _ => '?',
-        };
-        FailureReason(text.chars().take(Self::MAX_BYTES).map(safe).collect())
-    }
-}
 
 /// What makes a [`GiveBack`](crate::GiveBack) an objection.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -61,53 +37,6 @@ pub struct Objection {
     pub reason: FailureReason,
     /// The leaf's index, if the lease is a span. Two leaves can have the same inputs, and other states.
     pub leaf: Option<u16>,
-}
-
-/// What provers say of one unproved leaf. It is their word, which no coordinator has checked.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct ObjectionSummary {
-    /// The leaf.
-    pub position: Position,
-    /// How many accounts object to it.
-    pub provers: u32,
-    /// The most common cause among the first of those.
-    pub cause: FailureCause,
-    /// The reason that came with that cause.
-    pub reason: FailureReason,
-}
-
-/// The objections to one batch's unproved leaves.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Objections {
-    by_leaf: PagedMap<Position, LeafObjections>,
-    /// Whether the rollup's readers have had the batch's one event about them.
-    is_announced: bool,
-}
-
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-struct LeafObjections {
-    causes: PagedMap<Address, FailureCause>,
-    /// Of the first [`REASONS_KEPT`] accounts, in the order of their objections.
-    reasons: Vec<(FailureCause, FailureReason)>,
-}
-
-impl Objections {
-    fn add(&mut self, leaf: Position, prover: Address, cause: FailureCause, reason: FailureReason) {
-        let LeafObjections { causes, reasons } = self.by_leaf.entry(leaf).or_default();
-        if causes.insert(prover, cause).is_none() && reasons.len() < REASONS_KEPT {
-            reasons.push((cause, reason));
-        }
-    }
-
-    /// That of the `failing` leaf, or else of the leaf with the most objectors.
-    pub(crate) fn summary(&self, failing: Option<Position>) -> Option<ObjectionSummary> {
-        let leaves = self.by_leaf.iter().rev();
-        let (&position, leaf) =
-            leaves.max_by_key(|(at, it)| (Some(**at) == failing, it.causes.len()))?;
-        let count = |reason: &&_| leaf.reasons.iter().filter(|other| other == reason).count();
-        let (cause, reason) = leaf.reasons.iter().rev().max_by_key(count)?.clone();
-        Some(ObjectionSummary { position, provers: leaf.causes.len() as u32, cause, reason })
-    }
 }
 
 impl Market {

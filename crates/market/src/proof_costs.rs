@@ -2,7 +2,9 @@
 
 use coppice_proof::{Declaration, Depth, Position, Profile, StandIn, StandInSettings};
 
+use crate::Amount;
 use crate::Rules;
+use crate::rules::LEAST_BILLED_BYTES;
 
 /// How much longer than it should be a proof may come, and still be judged.
 const SURPLUS_BYTES: u64 = 16 << 10;
@@ -63,6 +65,17 @@ pub(crate) fn is_backend(profile: &Profile) -> bool {
 }
 
 impl Rules {
+    /// The part of a handling fee that paid for the proofs and checks of so many `jobs`, which a span has
+    /// covered. It leaves out the bytes that pay for the records of their attempts.
+    pub(crate) fn unused_handling_fee(&self, costs: ProofCosts, jobs: u64) -> Amount {
+        let bytes = costs.billed_bytes.saturating_sub(LEAST_BILLED_BYTES).saturating_mul(jobs);
+        self.price_of_space(bytes).saturating_add(self.price_of_checks(costs, jobs))
+    }
+
+    pub(crate) fn price_of_checks(&self, costs: ProofCosts, jobs: u64) -> Amount {
+        self.check_price.scaled(costs.check_hashes.saturating_mul(jobs), 1_000_000)
+    }
+
     /// The stand-in's costs follow from its settings, and a backend's from its `declaration`.
     pub(crate) fn proof_costs(
         &self,

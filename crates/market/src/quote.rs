@@ -8,9 +8,9 @@ use coppice_proof::{
 };
 use serde::{Deserialize, Serialize};
 
-use crate::batch::PagedManifest;
 use crate::batch::{needs_of, timed_work};
 use crate::commands::{profile_of_batch, seal_time};
+use crate::rollup::RecentBatches;
 use crate::rollup::Rollup;
 use crate::{
     Amount, BatchFees, Blob, Market, Refusal, Rewind, Signed, Span, Submission, Timestamp,
@@ -155,30 +155,6 @@ impl From<Refusal> for QuotedRefusal {
     fn from(refusal: Refusal) -> QuotedRefusal {
         let (code, retry_after) = (<&str>::from(refusal.code()).into(), refusal.retry_after());
         QuotedRefusal { code, message: refusal.to_string(), retry_after }
-    }
-}
-
-/// What a rollup's latest final batches were like.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct RecentBatches {
-    /// The last one's mean leaf, and its merge.
-    work: Option<(Work, Work)>,
-    /// Exponentially weighted sums of their escrows, and of what provers earned.
-    escrowed: Amount,
-    earned: Amount,
-}
-
-/// How many batches those sums remember. One batch has too few races to go by.
-const COST_MEMORY: u64 = 8;
-
-impl RecentBatches {
-    pub(crate) fn add(&mut self, manifest: &PagedManifest, fee: Amount, refund: Amount) {
-        let leaves = manifest.leaves.iter().map(|leaf| leaf.work.0);
-        let mean_leaf = leaves.fold(0, u64::saturating_add) / manifest.leaves.len() as u64;
-        self.work = Some((Work(mean_leaf), manifest.merge_work));
-        for (sum, sample) in [(&mut self.escrowed, fee.0), (&mut self.earned, fee.0 - refund.0)] {
-            sum.0 = (sum.0 - sum.0 / COST_MEMORY).saturating_add(sample);
-        }
     }
 }
 

@@ -9,7 +9,6 @@ use coppice_scheduler::Network;
 use serde::{Deserialize, Serialize};
 
 use crate::clock::MAX_LEAD;
-use crate::proof_costs::ProofCosts;
 use crate::{Amount, Params, Policy, Span};
 
 /// The market's numbers. The genesis file gives the first values, and amendments change them.
@@ -140,7 +139,7 @@ const PREMIUM_DIVISOR: u64 = 2;
 /// The least work that a job is billed as. However small, it holds a slot for a few round trips.
 const LEAST_BILLED: Work = Work(200);
 /// The fewest bytes that a job is billed as. However short its proof, it leaves records in history.
-const LEAST_BILLED_BYTES: u64 = 1 << 10;
+pub(crate) const LEAST_BILLED_BYTES: u64 = 1 << 10;
 
 impl Rules {
     /// The same rules with every duration divided by `factor`.
@@ -305,17 +304,6 @@ impl Rules {
         let proof_bytes = jobs * LEAST_BILLED_BYTES.max(costs.billed_bytes);
         let storage = self.price_of_space(data_bytes.saturating_add(proof_bytes));
         storage.saturating_add(self.price_of_checks(costs, jobs))
-    }
-
-    /// The part of a handling fee that paid for the proofs and checks of so many `jobs`, which a span has
-    /// covered. It leaves out the bytes that pay for the records of their attempts.
-    pub(crate) fn unused_handling_fee(&self, costs: ProofCosts, jobs: u64) -> Amount {
-        let bytes = costs.billed_bytes.saturating_sub(LEAST_BILLED_BYTES).saturating_mul(jobs);
-        self.price_of_space(bytes).saturating_add(self.price_of_checks(costs, jobs))
-    }
-
-    fn price_of_checks(&self, costs: ProofCosts, jobs: u64) -> Amount {
-        self.check_price.scaled(costs.check_hashes.saturating_mul(jobs), 1_000_000)
     }
 
     /// What a backend's batch keeps in escrow while so many of its `jobs` may yet store a proof. Its

@@ -8,11 +8,12 @@ use coppice_protocol::{RpcUrl, Security, release, tcp};
 use futures::future::{OptionFuture, select_ok};
 use hyper_util::rt::TokioIo;
 use tokio::{
-    io::{AsyncRead, AsyncWrite, BufReader},
+    io::BufReader,
     time::{sleep, timeout},
 };
 use tonic::transport::{Channel, Endpoint, Uri};
 
+use super::Connection;
 use super::former_places::FormerPlaces;
 use super::trust::{self, Roots};
 use crate::Error;
@@ -34,11 +35,6 @@ const HEAD_START: Duration = Duration::from_millis(250);
 /// slow because a ping can queue behind a whole batch on a thin link.
 const PING_EVERY: Duration = Duration::from_secs(15);
 const PING_TIMEOUT: Duration = Duration::from_secs(20);
-
-/// A stream of bytes to a coordinator.
-pub trait Connection: AsyncRead + AsyncWrite + Send + Unpin {}
-
-impl<T: AsyncRead + AsyncWrite + Send + Unpin> Connection for T {}
 
 /// Opens connections, on which the client then puts TLS. Replace it to go through a tunnel, or over a simulated network.
 #[async_trait]

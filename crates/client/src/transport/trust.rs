@@ -13,7 +13,7 @@ use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, ServerName};
 use tokio_rustls::TlsConnector;
 
-use super::Connection;
+use tokio::io::{AsyncRead, AsyncWrite};
 
 static SYSTEM_ROOTS: LazyLock<Option<Roots>> =
     LazyLock::new(|| Roots::new(rustls_native_certs::load_native_certs().certs));
@@ -89,3 +89,8 @@ fn explain(error: io::Error, url: &RpcUrl) -> io::Error {
         _ => error,
     }
 }
+
+/// A stream of bytes to a coordinator.
+pub trait Connection: AsyncRead + AsyncWrite + Send + Unpin {}
+
+impl<T: AsyncRead + AsyncWrite + Send + Unpin> Connection for T {}

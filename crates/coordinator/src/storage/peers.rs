@@ -22,7 +22,6 @@ use tokio::time::{Instant, sleep, timeout};
 
 use super::{
     Storage,
-    archive::Prefix,
     artifact::Artifact,
     blobs::clamp,
     history::{Cold, Search},
@@ -43,6 +42,9 @@ const CATCH_UP: Duration = Duration::from_millis(500);
 const CATCH_UP_PAUSE: Duration = Duration::from_millis(10);
 /// What a healthy link carries at the least: 20 MB a second.
 const BYTES_PER_MILLISECOND: u64 = 20_000;
+
+/// So many bytes from the start of a blob, at most.
+pub(super) type Prefix = (Blob, usize);
 
 /// The way to the other coordinators.
 #[async_trait]

@@ -24,8 +24,6 @@ pub struct Load {
     directory: PathBuf,
 }
 
-pub(super) const MAKE_GOOD: Span = Span::seconds(60);
-
 /// What came of a [`Load`].
 pub struct Played {
     /// The report.
@@ -38,7 +36,7 @@ impl Load {
     /// A genesis, still without coordinators, that funds every client. A drill waits for its last slash, so it
     /// gives less time to make good, unless its scenario names one.
     pub fn genesis(stage: &Stage, rules: Rules) -> GenesisFile {
-        let mut genesis = stage.genesis("drill", Rules { make_good: MAKE_GOOD, ..rules });
+        let mut genesis = stage.genesis("drill", Rules { make_good: watchdog::MAKE_GOOD, ..rules });
         genesis.balances.extend(Probe::funds(stage.cast.seed));
         genesis
     }

@@ -6,11 +6,13 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use tokio::time::{sleep, timeout};
 
-use super::load::MAKE_GOOD;
 use super::{Drill, History, Progress};
 use crate::live::Stage;
 use crate::live::fleet::Fleet;
+use coppice_market::Span;
 
+/// The time to make good in a drill whose scenario names none.
+pub(super) const MAKE_GOOD: Span = Span::seconds(60);
 pub(super) const ROUND: Duration = Duration::from_millis(250);
 const CALLING_INTERVAL: Duration = Duration::from_secs(5);
 /// In real time, since neither Raft nor a restart is sped up.

@@ -3,10 +3,9 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use super::lines::Host;
+use super::hosts::{Client, Line};
 use super::{Happening, World};
 use crate::history::Fact;
-use crate::scenario::cut::Party;
 
 /// A dead node's connections are reset. A client dials the next node at once.
 const NOTICING_A_RESET: Range<Duration> = Duration::ZERO..Duration::from_millis(50);
@@ -16,47 +15,6 @@ const NOTICING_SILENCE: Range<Duration> = Duration::from_millis(1500)..Duration:
 const BACKOFF: Range<Duration> = Duration::ZERO..Duration::from_secs(1);
 /// From starting a coordinator's process until it asks its peers what it has missed.
 const STARTUP: Duration = Duration::from_millis(500);
-
-/// Someone who talks to a gateway.
-#[derive(Clone, Copy, PartialEq, Eq, Hash)]
-pub(super) enum Client {
-    Prover(usize),
-    /// A rollup's operator and its reader.
-    Rollup(usize),
-    Probe,
-}
-
-impl Client {
-    pub(super) fn number(self) -> usize {
-        match self {
-            Self::Prover(number) | Self::Rollup(number) => number,
-            Self::Probe => 0,
-        }
-    }
-
-    fn party(self) -> Party {
-        if let Self::Prover(number) = self { Party::Prover(number) } else { Party::Operators }
-    }
-}
-
-/// One connection of one client. Messages carry it, so that they die with it.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) struct Line {
-    pub(super) client: Client,
-    pub(super) gateway: usize,
-    serial: u32,
-}
-
-impl Line {
-    /// From the client to its gateway.
-    pub(super) fn up(self) -> [Host; 2] {
-        [Host::Client(self.client), Host::Node(self.gateway)]
-    }
-
-    pub(super) fn down(self) -> [Host; 2] {
-        [Host::Node(self.gateway), Host::Client(self.client)]
-    }
-}
 
 #[derive(Clone, Copy, Default)]
 enum State {

@@ -9,7 +9,7 @@ use coppice_market::{
 };
 use coppice_proof::{Address, Digest};
 
-use super::connections::Client;
+use super::hosts::Client;
 use super::{Happening, TIMELINE, World};
 use crate::history::Fact;
 

@@ -7,20 +7,13 @@ use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 
-use super::connections::Client;
+use super::hosts::Host;
 use crate::scenario::{Scenario, Tcp};
 
 /// TCP's first window, which doubles in each round trip.
 const FIRST_WINDOW_BYTES: u64 = 14_600;
 /// With stock settings, the window halves in each pause that is this much longer than a round trip.
 const IDLE_MARGIN: Duration = Duration::from_millis(200);
-
-/// One end of a message's way.
-#[derive(Clone, Copy, PartialEq, Eq, Hash)]
-pub(super) enum Host {
-    Node(usize),
-    Client(Client),
-}
 
 pub(super) struct Lines {
     /// What a client's line carries in a second, if it has a limit.

@@ -8,9 +8,9 @@ use coppice_market::{Blob, Child, LeaseId};
 use coppice_proof::{Digest, JobId, ProofId};
 use rustc_hash::FxHashMap;
 
-use super::connections::{Client, Line};
-use super::leases::Notice;
+use super::hosts::{Client, Line};
 use super::proofs::Proof;
+use super::requests::Notice;
 use super::{Happening, World};
 
 #[derive(Default)]

@@ -15,8 +15,8 @@ use coppice_proof::{
 
 use rustc_hash::FxHashSet;
 
-use super::connections::{Client, Line};
 use super::coordinators::signed;
+use super::hosts::{Client, Line};
 use super::witnesses::Witnesses;
 use super::{Happening, TIMELINE, World, address, proofs};
 use crate::cast::{self, Outbox, Rollup, Seed};
@@ -157,6 +157,10 @@ impl SimulatedRollup {
 }
 
 impl World<'_> {
+    pub(super) fn rollup_of(&self, job: JobId) -> &SimulatedRollup {
+        &self.rollups[self.rollup_numbers[&job.batch.rollup]]
+    }
+
     pub(super) fn register(&mut self, number: usize) {
         let SimulatedRollup { account, registration, .. } = &self.rollups[number];
         let (account, target) = (*account, UploadTarget::Program(registration.name));

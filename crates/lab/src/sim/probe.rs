@@ -5,7 +5,7 @@ use std::time::Duration;
 use coppice_market::{Amount, Instruction};
 use coppice_proof::Address;
 
-use super::connections::{Client, Line};
+use super::hosts::{Client, Line};
 use super::{Happening, World};
 use crate::scenario::Fault;
 

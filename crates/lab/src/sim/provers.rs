@@ -5,8 +5,8 @@ use std::time::Duration;
 use coppice_market::{Amount, Announcement, Assignment, Command, Instruction, Rules};
 use coppice_proof::{Address, Capabilities, MachineName};
 
-use super::connections::{Client, Line};
 use super::coordinators::signed;
+use super::hosts::{Client, Line};
 use super::leases::Held;
 use super::renaming::Aliases;
 use super::requests::Request;

@@ -3,14 +3,13 @@
 use std::time::Duration;
 
 use coppice_market::{
-    Blob, Claim, Command, Delivery, FailureCause, FailureReason, GiveBack, LeaseId, LeaseRecord,
-    Objection, ProofFinding, Receipt, Refusal, Vetted,
+    Assignment, Blob, Claim, Command, Delivery, FailureCause, FailureReason, GiveBack, LeaseId,
+    LeaseOutcome, LeaseRecord, LeaseTime, Objection, ProofFinding, Receipt, Refusal, Vetted,
 };
 use coppice_proof::{Digest, MachineName, ProofId};
 
-use super::connections::{Client, Line};
 use super::coordinators::signed;
-use super::leases::Notice;
+use super::hosts::{Client, Line};
 use super::proofs::Proof;
 use super::{Happening, World};
 
@@ -30,6 +29,23 @@ pub(super) enum Request {
         /// When a majority had the bytes.
         received: Duration,
     },
+}
+
+/// What a prover hears.
+pub(super) enum Notice {
+    Offered(Box<Assignment>),
+    /// A merge's notice, with its inputs.
+    Ahead(Box<Assignment>),
+    /// A delivery for this task could not be its claim.
+    NoClaim(LeaseId, Digest),
+    Granted(LeaseId, LeaseTime),
+    Declined(LeaseId),
+    DeliveryRefused(LeaseId),
+    GivenBack {
+        lease: LeaseId,
+        is_taken: bool,
+    },
+    Ended(LeaseId, LeaseOutcome),
 }
 
 impl World<'_> {

@@ -9,7 +9,7 @@ use coppice_market::{
 };
 use coppice_proof::Digest;
 
-use super::connections::Line;
+use super::hosts::Line;
 use super::{TIMELINE, World};
 
 /// A coordinator gives a proof 250 ms to be decided, and then logs its arrival with the next batch.

@@ -6,6 +6,8 @@
 //! `spans` has what a lease over several jobs states, pays and competes with, and `inputs` the bytes that jobs need.
 
 mod inputs;
+mod missing_inputs;
+mod objections;
 mod spans;
 
 use coppice_pages::{Page, PagedMap, PagedVec};
@@ -16,11 +18,12 @@ use coppice_proof::{
 use coppice_scheduler::{BatchWork, Requirements, steps};
 use serde::{Deserialize, Serialize};
 
+pub(crate) use self::missing_inputs::MissingInputs;
+use self::objections::Objections;
+pub use self::objections::{FailureReason, ObjectionSummary};
 pub(crate) use self::spans::Description;
-use crate::commands::missing_inputs::MissingInputs;
 use crate::holders::{HeldBlob, Holders};
 use crate::lease::Lease;
-use crate::objection::{ObjectionSummary, Objections};
 use crate::proof_costs::ProofCosts;
 use crate::rules::Tariff;
 use crate::{

@@ -11,6 +11,7 @@ use super::Batch;
 use super::inputs::digest_of_children;
 use crate::lease::{Lease, State, Terms};
 use crate::{Amount, Child, Policy, Rules, SpanJob, SpanTerms};
+use crate::{Assignment, LeaseId};
 
 /// The part of an [`Assignment`](crate::Assignment) that says what to prove.
 pub(crate) struct Description {
@@ -183,5 +184,29 @@ impl Batch {
     pub(crate) fn involves(&self, job: Position, prover: Address, machine: u16) -> bool {
         let mut leases = self.leases_on(job).map(|(_, lease)| lease);
         leases.any(|it| (it.prover, it.machine) == (prover, machine) && it.binds_its_machine())
+    }
+}
+
+impl Lease {
+    pub(crate) fn assignment(&self, id: LeaseId, batch: &Batch) -> Assignment {
+        let Terms { reward, bond, offered_at, time_allowed, slots, .. } = self.terms;
+        let span = self.terms.span(id.job.position);
+        let Description { task, work, input_bytes, input_digest, span } = batch
+            .describe(span, slots, self.prover, |child| batch.child(child))
+            .expect("the row of a lease is ready");
+        Assignment {
+            lease: id,
+            task,
+            work,
+            reward,
+            bond,
+            offered_at,
+            time_allowed,
+            expires_at: self.term().map(|term| term.expires_at),
+            machine: self.machine_name,
+            input_bytes,
+            input_digest,
+            span,
+        }
     }
 }

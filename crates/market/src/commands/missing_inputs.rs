@@ -18,9 +18,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use coppice_proof::{Address, BatchId, JobId, JobSpan};
-use serde::{Deserialize, Serialize};
 
-use crate::batch::Batch;
+use crate::batch::MissingInputs;
 use crate::{BatchChange, Blob, Failing, FailureCause, LeaseTime, Market, Span};
 
 /// A member repeats its report this often.
@@ -29,25 +28,6 @@ const REPORT_INTERVAL: Span = Span::seconds(5);
 const REPORT_LIFETIME: Span = Span::seconds(15);
 /// It is 60 s under the usual rules, so that a restart of workers makes no operator abandon a batch.
 const SLASH_DELAYS_TO_LOSE: u64 = 6;
-
-/// What the coordinators have reported of one job's inputs.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct MissingInputs {
-    /// When each member last signed a report.
-    reports: BTreeMap<Address, LeaseTime>,
-    /// When a majority's latest unbroken run of reports began.
-    since: Option<LeaseTime>,
-    /// They may have been missing until this time. Each report of a majority moves it on.
-    excused_until: LeaseTime,
-}
-
-impl Batch {
-    /// Until when a majority may have been unable to get the inputs of some job in a span's row.
-    pub(crate) fn inputs_missing_until(&self, span: JobSpan) -> LeaseTime {
-        let missing = span.row(self.tree()).filter_map(|job| self.missing_inputs.get(&job));
-        missing.map(|it| it.excused_until).max().unwrap_or_default()
-    }
-}
 
 impl Market {
     /// The jobs with an input among `blobs`, for which a report by `member` would be news.

@@ -14,7 +14,7 @@ pub(crate) mod custody;
 mod deliver;
 mod give_back;
 mod hint;
-pub(crate) mod missing_inputs;
+mod missing_inputs;
 mod orders;
 mod reading;
 mod sighting;

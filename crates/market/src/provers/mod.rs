@@ -20,9 +20,9 @@ use coppice_scheduler::{Scheduler, Slots};
 use serde::{Deserialize, Serialize};
 
 pub use self::conditions::Conditions;
-pub(crate) use self::names::Voice;
 pub use self::outlook::Outlook;
 pub use self::prover::MAX_MACHINES;
+pub(crate) use self::prover::Voice;
 pub(crate) use self::prover::{MAX_MACHINES_KEPT, Prover};
 pub use self::report::{MachineReport, Performance, ProverPage, ProverReport, ProverSummary};
 use crate::{Amount, LeaseTime, Tally};

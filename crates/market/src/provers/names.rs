@@ -2,9 +2,9 @@
 
 use coppice_proof::{Address, MachineName};
 use coppice_scheduler::Scheduler;
-use serde::{Deserialize, Serialize};
 
 use super::Prover;
+use super::Voice;
 use crate::{Market, Pot, Refusal};
 
 impl Market {
@@ -52,14 +52,6 @@ impl Market {
             self.update_prover(account, Prover::forget_all_but_the_first);
         }
     }
-}
-
-/// Which key signed a machine's latest announcement.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) enum Voice {
-    Owner,
-    HotKey(Address),
-    RevokedKey,
 }
 
 impl Prover {

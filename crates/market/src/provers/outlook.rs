@@ -4,8 +4,9 @@ use coppice_proof::{Address, BatchId, Capabilities, SystemName};
 use serde::{Deserialize, Serialize};
 
 use super::Prover;
-use super::report::Demand;
+use crate::Amount;
 use crate::{Market, Pot, Standing};
+use std::collections::BTreeMap;
 
 /// Why a prover is or is not getting work, from the bleakest to the best.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, strum::Display)]
@@ -42,6 +43,9 @@ pub enum Outlook {
     /// One from a later version, as a client sees it. The market never makes it.
     Unknown,
 }
+
+/// For each proof system, the batches with these needs and this price that are their rollups' oldest open ones.
+pub(super) type Demand = BTreeMap<SystemName, BTreeMap<(Capabilities, Amount), Vec<BatchId>>>;
 
 type Explained = (Outlook, String);
 

@@ -3,10 +3,11 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use coppice_proof::{Address, BatchId, Capabilities, MachineName, SystemName};
+use coppice_proof::{Address, MachineName, SystemName};
 use coppice_scheduler::Ratio;
 use serde::{Deserialize, Serialize};
 
+use super::outlook::Demand;
 use super::prover::Machine;
 use super::{Outlook, Prover};
 use crate::{AccountView, Amount, LeaseTime, Market, Pot, ProverView, Standing, Tally};
@@ -92,9 +93,6 @@ pub struct ProverSummary {
     /// One for each proof system that it runs.
     pub performance: Vec<Performance>,
 }
-
-/// For each proof system, the batches with these needs and this price that are their rollups' oldest open ones.
-pub(super) type Demand = BTreeMap<SystemName, BTreeMap<(Capabilities, Amount), Vec<BatchId>>>;
 
 impl Market {
     /// How an account is doing as a prover. Any address has a report.

@@ -10,6 +10,7 @@ mod inherited;
 mod leases;
 mod owners;
 mod prepaid;
+mod recent;
 mod risk;
 mod terms;
 mod void_abandons;
@@ -25,11 +26,11 @@ use serde::{Deserialize, Serialize};
 
 pub use self::inherited::StartInDoubt;
 use self::owners::Succession;
+pub(crate) use self::recent::RecentBatches;
 pub use self::risk::AtRiskPage;
 pub use self::terms::{BatchTerms, TermsVersion};
 use self::void_abandons::VoidAbandons;
 use crate::batch::{Batch, Contest};
-use crate::quote::RecentBatches;
 use crate::{
     Abandon, Amount, LeaseTime, Refusal, Registration, RollupView, Signed, Timestamp, Undone,
 };

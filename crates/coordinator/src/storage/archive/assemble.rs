@@ -7,23 +7,23 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use coppice_market::{BatchRecord, Blob, ProvedBatch};
+use coppice_market::{BatchRecord, ProvedBatch};
 use coppice_proof::{Address, CheckError, ProofSystem, State, Transactions};
 use futures::stream::{self, FuturesUnordered};
 use futures::{FutureExt, StreamExt, TryStreamExt};
 use tokio::time::{Instant, timeout, timeout_at};
 
 use super::POLL_PATIENCE;
-use crate::storage::{Storage, Unavailable, is_long, peers::Request};
+use crate::storage::{
+    Storage, Unavailable, is_long,
+    peers::{Prefix, Request},
+};
 
 pub(super) const PARTS_READ_AT_ONCE: usize = 32;
 /// A request for prefixes is answered for this many blobs, which covers the largest tree.
 pub(super) const MAX_PREFIXES: usize = 2_048;
 /// A longer part is read as a whole blob.
 pub(in crate::storage) const MAX_PREFIX_BYTES: usize = 4 << 10;
-
-/// So many bytes from the start of a blob, at most.
-pub(in crate::storage) type Prefix = (Blob, usize);
 
 struct Assembly {
     system: Arc<dyn ProofSystem>,

@@ -24,7 +24,7 @@ use coppice_protocol::codec::decode;
 use futures::{StreamExt, future::ready, stream};
 use tokio::time::{Instant, sleep, timeout_at};
 
-pub(super) use self::assemble::{MAX_PREFIX_BYTES, Prefix};
+pub(super) use self::assemble::MAX_PREFIX_BYTES;
 pub(super) use self::losses::Losses;
 use super::{
     Stopped, Storage, Threshold, Unavailable, artifact::Artifact, history::Key, peers::Request,

@@ -5,33 +5,20 @@
 
 use std::ops::Range;
 
-use coppice_proof::Digest;
 use coppice_protocol::codec::decode;
-use coppice_protocol::history_header::Head;
-use serde::{Deserialize, Serialize};
 
+use super::Link;
 use super::page::{EncodedPage, Page, first_page};
 use super::{Chapter, View, keys::Key};
 use crate::storage::Storage;
 
 const EXCERPT_BYTES: usize = 1 << 20;
-/// Precedes a page's bytes in its digest. It is the postcard form of the word "page".
-const DOMAIN: &[u8] = b"\x04page";
-
-/// Stands for all of history up to the end of some page. The default stands for none.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Link(Option<(u64, Digest)>);
 
 impl Link {
     /// What this becomes with the `chapter` of the log entry at `index`.
     pub fn after(mut self, index: u64, chapter: Chapter) -> Link {
         self.extend(index, chapter);
         self
-    }
-
-    /// The link to the page with this `number`, whose stored bytes are `row`.
-    pub(super) fn to(number: u64, row: &[u8]) -> Link {
-        Link(Some((number, Digest::of(&[DOMAIN, row].concat()))))
     }
 
     /// Moves on as [`Link::after`] does, and gives the chapter's pages.
@@ -43,16 +30,6 @@ impl Link {
             pages.push(page);
         }
         pages
-    }
-
-    /// How a client names it.
-    pub(crate) fn head(self) -> Option<Head> {
-        self.0.map(|(number, digest)| Head::new(number, digest))
-    }
-
-    /// The number after that of its page.
-    pub(crate) fn end(self) -> u64 {
-        self.0.map_or(0, |(number, _)| number.saturating_add(1))
     }
 }
 

@@ -99,3 +99,11 @@ impl Key {
         codec::encode(self).into()
     }
 }
+
+/// Asks for the first few pages that have records on `topic` at position `from` or later.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(in crate::storage) struct Search {
+    pub(super) topic: Topic,
+    pub(super) from: u64,
+    pub(super) pages: usize,
+}

@@ -26,6 +26,7 @@ mod golden;
 mod heads;
 mod keys;
 mod lineage;
+mod link;
 mod page;
 mod queries;
 mod recall;
@@ -56,10 +57,10 @@ pub(crate) use self::recall::missing_from_history;
 pub(crate) use self::unindexed::UnindexedSlashes;
 use self::writer::{Eviction, Step, Writer};
 pub(super) use self::{
-    chain::Excerpt, cold::Cold, coverage::Coverage, keys::Key, page::first_page, record::blobs_of,
-    search::Search,
+    chain::Excerpt, cold::Cold, coverage::Coverage, keys::Key, keys::Search, page::first_page,
+    record::blobs_of,
 };
-pub use self::{chain::Link, chapter::Chapter, queries::SlashRecord};
+pub use self::{chapter::Chapter, link::Link, queries::SlashRecord};
 use super::Stopped;
 use super::lookup::{Lookup, Unknown};
 use crate::machine::disk::{Change, Table, is_damage};

@@ -2,29 +2,13 @@
 
 use std::{collections::BTreeMap, ops::Range, sync::atomic::Ordering::Relaxed};
 
-use serde::{Deserialize, Serialize};
-
-use super::{
-    View,
-    checked::Followed,
-    keys::{Key, Topic},
-    lineage::Doubt,
-    page::Page,
-    record::Record,
-};
+use super::Search;
+use super::{View, checked::Followed, keys::Key, lineage::Doubt, page::Page, record::Record};
 use crate::storage::{Storage, Unavailable, peers::Request};
 
 const MOST_PAGES: usize = 32;
 /// A search starts again if its rows are evicted while it reads them.
 const MOST_ATTEMPTS: usize = 8;
-
-/// Asks for the first few pages that have records on `topic` at position `from` or later.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub(in crate::storage) struct Search {
-    pub(super) topic: Topic,
-    pub(super) from: u64,
-    pub(super) pages: usize,
-}
 
 /// The matching records of each page that was found, by the page's number.
 pub(in crate::storage) type Hits = BTreeMap<u64, Page>;

@@ -13,7 +13,7 @@ use super::{Cold, Fault, summary::Places};
 use crate::storage::artifact::Artifact;
 use crate::storage::history::keys::{Key, Topic};
 use crate::storage::history::page::{Page, Pointer};
-use crate::storage::history::search::{Hits, Search};
+use crate::storage::history::{Search, search::Hits};
 use crate::storage::lookup::{Lookup, Unknown};
 
 /// A rare topic has one record in each volume, and each takes two requests in turn.
