@@ -116,3 +116,23 @@ as happens while faster machines are idle. While throwaway identities flood the 
 With `understating`, the rollup saves two thirds of its fees and muddles provers' records. Jobs that are far harder than their neighbours look like stalls until one copy is done,
 so each is started about three times before it is left to one long lease: `hard-jobs` adds about 12 points of extra work, and no late batch.
 From 40% of the window on, deadlines come first and such a job is raced like any other. Honest provers lose no stake by it, but that work is unpaid.
+
+## Attacks by servers, at release 0.4.0
+
+Means over seeds 1 to 3 of `coppice attack scenarios/servers.toml --duration 10m`. Profit is in millions, if proving costs half of what it pays. None made a batch late.
+
+| attack | what it does | profit if honest | profit attacking | extra work |
+|---|---|--:|--:|--:|
+| `inflated-slots` | announces twice its slots | 21.8 | 7.8 | 7.2% |
+| `posing-as-servers` | has one slot, and announces eight | 22.4 | −7.7 | 23.0% |
+| `posing-as-small` | announces each slot as a machine | 21.8 | 22.3 | 3.7% |
+| `hoarding-spans` | claims every span, and proves only single jobs | 21.8 | −17.1 | 8.1% |
+| `withheld-subtree` | holds one finished subtree in ten past its expiry, and makes good | 21.8 | 16.2 | 3.8% |
+| `withheld-crown` | the same with every crown | 21.8 | 2.9 | 7.2% |
+| `only-subtrees` | declines all else | 21.8 | 3.1 | 4.6% |
+| `only-singles` | declines every span | 21.8 | 0.7 | 4.9% |
+| `trial-farming` | slow servers take a new name after each job, to be owed a trial | 1.6 | 0.4 | 5.8% |
+
+`posing-as-small` gains 2% on these seeds, and 6% over six, since no slot of a single job idles during merges. That is still open.
+
+With no attacker, in eight scenarios on seed 1, a newcomer as fast as the fleet had its first reward within 13 s. `calm.toml` has 3.2 trials a second.

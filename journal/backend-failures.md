@@ -65,3 +65,19 @@ freezes, which take 10 s to notice.
 | on the stand-in | 34 | 4.5 s | 0 |
 
 The forgers were slashed, and no promise was broken. It was one run.
+
+## The rules in full
+
+As of release 0.4.0. A checker process checks for one prover at a time. Each line of a backend's standard error becomes an event in its host's log, with the target `coppice_backend::output`.
+
+| what happens | what follows |
+|---|---|
+| A checker crashes, hangs, is missing or has another identity | That coordinator abstains, and says so in its log and in `coppice status`. The program is started again, with pauses of up to 10 s |
+| A majority cannot check | That system's offers stop, and its batches are turned away to be sent again. Other systems go on. A proof that came in time is paid if the checkers are back within 2 minutes of its lease's expiry. If not, the lease is *excused*: unpaid, with its bond intact |
+| One proof crashes every checker | The same, for that lease alone. Its prover gets no more of the system's jobs meanwhile, its record suffers as for a forgery, and each repeat doubles the wait, up to about 2 hours |
+| A prover's backend crashes, hangs, fails a job or makes a bad proof | The prover sends nothing bad, and [mends it](../docs/backends.md#a-provers-device) |
+| A proof crashes a checker | Only its prover's checks fail. For 30 minutes, or until that proof passes, they go to a process that is kept for such provers. Other checks use the other processes, or wait for one to start. One process is kept for provers with more good proofs than all such provers had together |
+| A killed program is slow to go | Another is started beside it, up to eight. A prover first waits 5 s |
+| A cancel is ignored | The program is killed, with its process group. Its other jobs start again |
+| The machine runs out of memory | On Linux a backend's `oom_score_adj` is 500 above its host's, so the kernel prefers to kill the backend. That is a crash |
+| The host stops | Every backend is killed, with its process group, even one that is still starting. After a SIGKILL of the host a watchdog does that, which needs `/bin/sh` |

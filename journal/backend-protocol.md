@@ -52,3 +52,33 @@ proof against the lie. The list and the lies are the lab's own.
 A bug, found by the first drill with the example backend: it inherited the variable by which the
 lab's children watch their parent, saw another parent, and exited.
 `the_example_also_serves_a_coordinator_that_the_lab_has_started` guards it.
+
+## A backend's loop, in Python
+
+```python
+def answer(call):
+    try:
+        reply = handlers[call.WhichOneof("kind")](../docs/call)
+    except BadInput as error:
+        reply = Reply(rejected=str(error))
+    except Exception as error:
+        reply = Reply(failed=str(error))
+    reply.id = call.id
+    with lock:
+        sys.stdout.buffer.write(reply.ByteSize().to_bytes(4, "big") + reply.SerializeToString())
+        sys.stdout.buffer.flush()
+
+while prefix := sys.stdin.buffer.read(4):
+    call = Call.FromString(sys.stdin.buffer.read(int.from_bytes(prefix, "big")))
+    if call.HasField("cancel"):
+        stop(call.id)
+    else:
+        threading.Thread(target=answer, args=[call], daemon=True).start()
+```
+
+`coppice backend test PROGRAM [ARGUMENTS]` proves a batch of four leaves with one process, and checks
+it with another. Then it tries each of the lab's [14 forgeries](../crates/lab/src/adversary/forge.rs),
+damaged proofs, malformed calls, wrong inputs, repeated and overlapping calls, and a cancel. Give it
+`--transactions`, `--start` and `--settings` if lines of text from a zero state will not do. A backend with a `sample` is tested with that, and with false plans.
+A system whose final proof is its root's proof is given spans. So its merge must also fail under other children's ids, and must not come out valid from a bad child.
+`--only TEXT` runs the tests whose names contain that text.

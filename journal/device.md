@@ -95,3 +95,34 @@ Any operator can submit jobs that fail, so what they cost is bounded. A batch st
 After a restart that mends no job, the next waits for 10 s, which doubles up to 10 minutes. Only a job that another machine has proved overrides that wait.
 Meanwhile a job that fails twice gets the self-test in place of a new process.
 A backend that has never proved a leaf, or a merge, takes no offers for 10 s once those of two batches have failed. Each further batch doubles that, up to 10 minutes.
+
+## The steps in full
+
+As of release 0.4.0. [Backends](../docs/backends.md#a-provers-device) has the outline.
+
+The daemon decides which jobs run, oldest first. A job keeps its slot until the backend has answered it, even after a cancel.
+When a job fails, the daemon rules out one cause after another, and gives the job back only if none is left:
+
+| cause | remedy |
+|---|---|
+| Other jobs took its room | It is tried beside half as many. If that helps, or two processes in a row have failed with so many at once, the daemon uses a quarter fewer slots, and logs that. It tries more again after 30 s. Each raise that fails doubles that wait, up to 30 minutes |
+| The process has leaked, or is spoilt | It is restarted as soon as its other jobs have ended, unless one of them is proved |
+| The device is broken | If the job fails alone on a new process too, the backend must pass a *self-test*. It is restarted until it does, with pauses of up to 10 s. The daemon claims nothing meanwhile, and keeps its leases |
+
+A device may also queue its jobs. So if one takes twice its usual time beside others, and over half of its lease, the slots are halved, and recover in the same way.
+
+The self-test proves and checks the latest leaf and the latest merge whose proofs passed, or a made-up leaf. A zkVM executes its sample instead of that leaf.
+It also runs at the start, and after the program has died with no job or ignored a cancel.
+
+A job goes back sooner if it is `rejected`, seems too large for the machine, or seems stuck. Any operator can submit jobs that fail, so a batch starts one self-test at most, and restarts that mend nothing come ever less often.
+
+With several GPUs, that holds for each by itself, and besides:
+
+| | |
+|---|---|
+| A new job | goes to the GPU that executed it, if that has room, and otherwise to the least busy |
+| A job that fails | goes to another GPU, and by choice to one whose last job was proved. If it fails there too, it stays while that GPU rules out its own faults, for a minute at most |
+| A GPU that failed a job which another then proves | uses a quarter fewer slots. If it has proved nothing since, it must pass a self-test, and rests for 10 s, which doubles up to 10 minutes. It then gets one job at a time, until it has proved one |
+| A GPU that is out or rests | has no slots in what the daemon announces |
+
+A GPU that the driver does not list at the start is not used until the daemon is started again.

@@ -79,7 +79,7 @@ As of release 0.4.0. [Real time](../docs/real-time.md) has the outline, and what
 Inputs leave before their offer is confirmed, so they count only if they have the offer's `input_digest`. The daemon waits for 0.5 s, and 1 s more for each 4 MB.
 Then it fetches them, and closes the stream for a while.
 
-| a majority finds it bad | it is slashed as any forgery, even if its offer has lapsed meanwhile. If its hot key was revoked during the check, it costs only the bond, or the price of keeping it as evidence if that is more |
+A bad delivery that is its claim is slashed as any forgery. If its hot key was revoked during the check, it costs only the bond, or the price of keeping it as evidence if that is more.
 
 The machine that gets the first offer of a merge's left child has the merge's notice, if it has announced the capability `notices` and is not slow.
 The same goes for a crown and its leftmost child. The notice then names the whole crown, with a slot for each merge of its row.

@@ -46,7 +46,7 @@ bug. The fault was ours: messages had gained a version byte, so the target was g
 
 ## The targets
 
-As of release 0.4.0. `cargo test -p coppice-fuzz` runs each briefly, on the same inputs each time.
+As of release 0.4.0. [Planted bugs](planted-bugs.md) all go into one copy of the tree, in which `COPPICE_MUTANT` switches one on. `cargo test -p coppice-fuzz` runs each briefly, on the same inputs each time.
 
 No target may panic. Beyond that:
 

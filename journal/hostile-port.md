@@ -108,7 +108,7 @@ the rest, and so may operators. A connection that finds no place as a regular st
   that its escrow could be. An account may have 256 MiB of uncommitted uploads at the default rules.
   The proofs of its claimed leases do not count.
 - A coordinator has 512 MiB for the batches that it has in hand, and as much again for proofs. Copies of a request count
-  once, and an account gets no more than it leaves free. Beyond that an upload is `busy`, though a proof [gets its receipts](../docs/arrivals.md#when-there-is-no-room).
+  once, and an account gets no more than it leaves free. Beyond that an upload is `busy`, though a proof [gets its receipts](receipts.md#when-there-is-no-room).
 - A coordinator vets one batch 8 times, and then once a second. Further tries are `busy`.
 - An upload fails when it falls 10 s behind 16 kB/s. A connection has 2,048 calls at once.
 - A connection is closed if it makes no call in its first 10 s, or later none for two minutes.

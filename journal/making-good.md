@@ -84,3 +84,92 @@ A network that an earlier release founded can lower the rule only by an amendmen
 
 **Slashing a lease that has ended was not built.** Its record is final and public, and would say `cancelled` beside a slash for forgery. A repeat of the delivery would get another answer than the first,
 every loser's bytes and check would have to outlive its lease, and nothing would keep the stake within reach. Keeping the lease open for its verdict needs none of that.
+
+## The lease's rules in full
+
+As of release 0.4.0. [Leases](../docs/leases.md) has the outline.
+
+A lease lasts at least 10 s and twice its prover's usual time, whatever the rollup's window, and a second more for each whole megabyte that its job moves. While stalls choke an overloaded fleet, one and a half times the usual is enough.
+All these times are on [the lease clock](../docs/replication.md#two-clocks), which stands still while the coordinators are down.
+In `market/lease/`, `state.rs` has the states, `settle.rs` decides what each end pays and costs, and `end.rs` applies that.
+
+An overdue lease stays binding after a rival has won its job, or a race would excuse every staller. So does one whose proof a majority has logged, until its verdict. [Arrivals](../docs/leases.md#arrivals) decide whether a proof came in time.
+
+A lease is *excused*, with no reward and no slash, if the fault may be the network's: a checker was down, the proof system was suspended, or no coordinator had the inputs.
+Missing inputs excuse a give-back. They excuse silence only if they came back too late to make good.
+
+| | |
+|---|---|
+| The last moment | The expiry, and then the lease's length again, or the rule `make_good` if that is more. The rule is five minutes. Zero gives no time at all, and is for tests |
+| In a late batch | If the batch goes late while any job of the lease is unproved, the last moment is then, or the expiry if that is later. Otherwise a prover could hold a finished proof back for nothing |
+| The job | Waits for nobody. It is raced when it is due, and offered again at the expiry |
+| The record | Counts the miss as soon as it is known that no proof came before the expiry. Making good does not undo it |
+| A late proof | Is checked as any other, also after the batch is final or abandoned. It is paid only if it is the job's first. It binds its prover, so the winner's is of no help |
+| A give-back | Is taken until the last moment. A late one bars no proof |
+| Meanwhile | The lease takes no slot. Its bond stays locked, and its inputs can be fetched |
+
+### Spans
+
+The market offers a higher span only if all of these hold:
+
+- The proof system's final proof is its root's proof, and the machine has announced `spans`.
+- The height is at most the rule `max_span_height`, as it was at the batch's admission. That is 5 on a new network, and 0 on one that began before release 0.4.
+- Every job of the row is ready and unproved, and none of the span's jobs has been given back.
+- The machine has the slots that the offer names. The lease holds them all until it ends.
+- The prover's free stake covers the sum of the jobs' bonds, and then a single job on each of its other free slots. A bond of over half the minimum stake must also leave half of the prover's stake free.
+  A row of 16 leaves and its merges bond 44 times what one leaf does.
+
+| | for a span |
+|---|---|
+| Inputs | Those of its row, each as for a single job. If any is missing, the span is excused |
+| Delivery | It names the ids of the two proofs that the top merges, under the prover's signature. Without them it is refused, and nobody is slashed |
+| The check | Also requires that every inner job is the prover's own, over exactly the row's inputs. Otherwise a staller could merge its rivals' proofs. [OpenVM cannot tell](../docs/known-issues.md#wrong-answers-and-wrong-slashes) |
+| A win | *Covers* each job below the top that has no proof yet. It pays the rewards of those and of the top. Leases on them end as if a rival had won |
+| A rival wins one of its jobs | That proof stays, and its reward comes off the span's. An offer is cancelled. A lease goes on, with its whole bond |
+| A give-back | Is of the whole span. It counts towards no panel, but no later span contains its top. So a job that nobody can prove soon stands alone |
+| A late give-back | Costs the bond if the top is proved. One for lack of time does so only if its jobs' winners were in time, or so nearly that they add at most an eighth to the span |
+| An objection | Names one leaf. The whole bond is safe, and the other jobs are offered again |
+
+### Give-backs and large inputs
+
+| the report | costs |
+|---|---|
+| is early: within a quarter of the time from claim to due, or an eighth of that from offer to due if that is more | no stake. It is a miss, and two if the job was claimed and another then proves it on time |
+| is later | the bond, if anybody proves the job while the bond waits. That is for the window, or less if the window is long (`Rules::bond_wait`). Making good, or an abandon before that proof, saves it |
+| is later, and pleads lack of time | the same, but only if the winner was quick. The job's next lease is longer |
+| is an *objection*: a leaf of the rollup's own program was run, and failed | no stake, until the expiry. It is a miss only if a claimed lease is overdue. The prover is then [kept from that batch and the rollup's later ones](../docs/scheduler.md#who-may-take-a-job) for a time |
+
+A plea of lack of time counts for `slash_delay` longer, since an election or a silent coordinator can hold it up. It counts from when a majority had it, so a slash waits one more round of the log, until a majority has said that none came.
+
+A give-back undoes no forgery. Unless a majority has just signed that it is checking no proof of the lease, the job goes on, but the bond stays locked for `slash_delay`, or while arrivals for a proof last.
+An offer that is unclaimed, or whose claim was declined, is shown as lapsed for as long, and locks nothing.
+
+1. The prover *renews* the offer, once. It states a time: up to a second for each 8 kB of inputs, and at most the lease's length times the number of the job's offers so far. That risks no bond, and the job still goes to a second machine when it is due.
+2. The prover fetches the inputs, and checks their digest.
+3. The claim states that digest, and any *extra time* for a second download: up to a second for each 8 kB of inputs and program. That delays only the slash, and not the next offer.
+
+### How many leases a job has
+
+An offer goes to one machine, so claims do not compete. A job has at most 18 live offers and leases under the policy `race`, 2 under `duplicate` and 1 under `timeout` (`Policy::most_live_leases`). A span counts for each of its jobs.
+
+- A lease that has had [the time that its job can wait](../docs/scheduler.md) is no longer live, though it has not expired.
+- Once a job's leases have grown as long as they can, it may have 18 under any policy.
+- A renewed offer has no bond, so once it is due it keeps the job from nobody. Any policy may then have 18 offers, and its leases go to those who claim first. If all 18 are overdue, a renewed one lapses to make room.
+
+### Panels
+
+A prover that calls a job unprovable may be lying. So the market offers that job to a *panel* (`market/panel/`): 16 provers drawn by stake, 16 drawn by head, and two more for each that stays silent. One honest member proves a sound job.
+A prover does not count if no machine that it has run for ten minutes may take the batch.
+
+| when | the batch is shown as *failing* once |
+|---|---|
+| before the deadline | every member has had the job, and given it back. One that is busy, stopped or cut off holds the verdict back, and the batch is listed as at risk |
+| in the second half of the window: its last minute at least, and its last ten at most | the same, but a member that claimed the job and let the lease expire is outvoted |
+| from the deadline on | the silent are outvoted: by 16 and 16, or by most provers if there are fewer. If the panel was drawn for a batch that was already late, they first get half a window, within those bounds |
+
+After any report that speaks only for its machine, such as lack of memory, the panel is a *search*: every machine of every prover must have had the job.
+A give-back that names no cause does not count if its daemon is stopping, or has restarted since the offer.
+
+A slow job looks like an endless one, so running out of time counts only on a lease as long as the window. If a panel runs out of time, a new one gets *overtime*: longer leases, up to the window.
+
+A failing job is still offered: as fast as any other until its deadline, and with exponential backoff afterwards. Only the operator can abandon its batch.

@@ -61,7 +61,7 @@ then, on a measured machine, runs alone until 5 s after it is due, or twice its 
 After an outage of the coordinators, provers come back up to 2 s apart. So a lease that was on time when the outage began is not raced
 for three steps of the lease clock, which is 3 s. That ends a tenth of its window after its expected end. One that was already overdue or silent gets no such time.
 
-A job whose proof has a majority's [arrivals](../docs/arrivals.md) is not raced while that proof waits for its check. The wait ends when verdicts stop for 2 s, when a proof that came
+A job whose proof has a majority's [arrivals](../docs/leases.md#arrivals) is not raced while that proof waits for its check. The wait ends when verdicts stop for 2 s, when a proof that came
 2 s later has its verdict, when the arrivals are withdrawn, or at the lease's expiry. The proof may be junk, so the job is also raced if only a copy could still save the deadline.
 
 Beyond the allowance, a job *seems hard* once two of its leases have outlasted their time without going silent. It then gets one lease
@@ -202,3 +202,106 @@ The log waits for each command. So a command does a bounded part of what is due,
 | Needs, every 250 ms | every rollup with up to 8 batches. Longer backlogs take turns, about 256 batches at a time |
 
 Leases that lapse or expire are never put off, since money depends on the moment. `coppice bench market` measures the result.
+
+## The main formulas
+
+[The scheduler's page](../docs/scheduler.md) has these in words.
+
+| term | meaning |
+|---|---|
+| overhead | twice the mean delay of a claim |
+| declared work | the job's. A span's is its time on its slots, with a margin for the slowest |
+| correction | 1, unless the rollup's declared work is wrong by over 25%. It is learnt from winning proofs, and is at most 4 |
+| pace | the machine's time over the reference prover's, as a moving mean of 24 proofs. Lower is faster |
+| `d` | the relative mean deviation of proving times |
+
+An unmeasured machine is due by other machines' first proofs, and expires after 10 × due. A program's declared work is only a budget, so its jobs get leases as long as an unmeasured machine's, unless the machine's merges show that less is enough.
+Without races, such a job waits for its lease for at most half of its time to spare.
+
+Each lease that runs out of time adds half to the job's next, up to 16 × due. Beyond that, [a panel](../docs/leases.md#jobs-that-nobody-can-prove) gets overtime: 64 times as long, up to the window.
+
+A copy does not always help. These jobs are raced later, or not at all:
+
+| the job | because |
+|---|---|
+| A majority has [received its proof](../docs/leases.md#arrivals), or that takes longer to move than to make | a copy needs the same links, disks and checkers |
+| It began while offers are *scarce*: the coordinators' pace holds back over 2 s of waiting jobs | a copy would take the offer of a job that has none |
+| It was on time when an outage of the coordinators began | its prover needs up to 3 s to return |
+| Its rollup has used its *allowance* for races: 15% of its declared work, less what it has understated | the job may just be hard. It is still raced if somebody has let it down, or to save its deadline |
+
+```text
+capacity   = the sum of 1 / score over all slots
+fair share = an equal part of the capacity
+need(x)    = work left / (time until x of the window − critical path − one stall)
+```
+
+A rollup whose `need(75%)` is above both its fair share and what it holds goes first, and next one whose `need(40%)` is. Among equals, the one that holds least for its share goes first.
+
+So a rollup with slack *lends* its share, until half of its backlog limit is open. A rollup borrows at most the shares of those with longer windows, and nothing if it would be late even so.
+When the coordinators' checks or lines are the bottleneck, those are shared instead of the machines. A [tight batch](../docs/real-time.md) passes that queue, with up to a quarter of their rate.
+
+**Standing.** Names are cheap, so a flood could shrink every share. A rollup's *standing* cannot be bought at once: it is 1.25 times its mean use over 15 minutes, up to 31.7% of the capacity. Among seven names or more, the capacity is divided in three steps:
+
+1. A rollup that an equal share keeps in time gets all that it needs of that share.
+2. Standings come next. Where they exceed an equal share, they shrink to fit.
+3. What is left is divided equally.
+
+A rollup that only part of the fleet is [willing](../docs/scheduler.md#who-may-take-a-job) to serve is judged by that part, its *reach*. Proof systems that share machines leave each other room too.
+
+```text
+score = pace × (1 + 6 (m − 0.35) m / (1 − m))      for a miss rate m above 0.35, and otherwise pace
+```
+
+The oldest batch goes first, and in it the job with the longest path to the root. That gets the idle machine with the lowest score. It waits instead if faster machines will finish the queue in 85% of that machine's time, or if the idle one is too slow for its deadline.
+
+The main exceptions:
+
+| job | machine |
+|---|---|
+| a batch's first merges, one for 8 leaves | one that is owed a *trial*, being new or long idle, and the longest owed first. The deadline must leave time for the trial to fail |
+| a merge or crown of [a tight batch](../docs/real-time.md#notices) | the one that had its leftmost child |
+| a merge with slack | a random one of about the usual pace |
+| a second offer | the best of another prover, unless that is 2.5 times slower |
+| a third or later offer | the best of a random sample, so that no prover can count on holding every copy |
+| a job that has failed three times, or seems hard | that of a prover drawn by head, if it has few misses and time for the job |
+
+A *server* is a machine with several slots and the capability `spans`. The offer of one job is widened into a [span](../docs/leases.md#spans) around it, whose row has at most two jobs for each slot. A fleet without servers gets single jobs.
+
+The tree is cut into *tiers* for the fleet's usual server. With 8 slots, the lowest has subtrees of 16 leaves, or 8 in a tight batch. Each higher one has crowns with rows of 8 merges.
+
+A span saves round trips and stored proofs, but its slots idle during its merges, and a stall costs more. Of the spans whose rows are waiting, the cheapest wins:
+
+```text
+price = (delay + 10 × excess) / critical path + (1.5 × crowding × slots + 2 / √jobs) / 2^level of the row
+```
+
+| term | meaning |
+|---|---|
+| delay | by how much the span lengthens the batch's critical path |
+| excess | by how much a hurried batch is then slower than with single jobs, its likely stall included |
+| crowding | the fleet's busy capacity over its free capacity, at most 4 |
+| slots | the time for which the span holds slots, over that of the same jobs leased singly |
+| jobs | how many its one proof covers |
+
+- **Deadlines come first.** The batch must be in time if the span is lost. Where even a single job's loss would make it late, a span may be no slower than single jobs.
+- **A row is gathered.** Where servers have half the fleet's slots, a leaf waits briefly for the witnesses of its row, and a merge for the rest of its crown's row.
+- **Small provers get work.** Once enough of them are idle, a subtree is *dealt* to them leaf by leaf, and one crown merges it. Nothing is dealt in a tight batch, or while offers are scarce.
+- **A span that fails is replaced by spans.** Its jobs go alone once two leases have failed (four in a tight batch), one has expired, or a prover has objected or given it back.
+
+A span counts as the slots that it holds, in shares, room and the reserve.
+
+| if | that ends, by the default rules |
+|---|---|
+| its prover has objected that a leaf's inputs are invalid | after 85 minutes |
+| it has objected to a leaf for another cause | when it restarts, or after 20 s. Each earlier report on that leaf doubles the wait, up to 85 minutes |
+| another account has proved a leaf to which its prover objected | after one lease's length, which each repeat doubles, up to 128 times |
+
+An objection also ends when its leaf is proved or its batch is abandoned. One machine's first failure starts no panel, unless it calls the inputs invalid.
+
+```text
+time = wait + critical path × slowdown × 1.06
+wait = (work up to the batch's last leaf − what can start at once) / the rollup's capacity
+```
+
+*Slowdown* is the mean, plus the mean deviation, of time over critical path in the rollup's latest 12 batches.
+[A quote](../docs/api.md#quotes) is an estimate, and changes no decision.

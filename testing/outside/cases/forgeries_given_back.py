@@ -3,7 +3,7 @@
 pair: three leases at once, and every check takes 2.5 s. No fault.
 uneven: one lease at a time, 20 kB. The first coordinator checks in 0.4 s and the others in 2.5 s. The give-back goes to another gateway.
 `control` gives nothing back (and sends each delivery until it is answered).
-Must hold (B15, P50, docs/arrivals.md): a give-back cannot overtake a forgery that a majority had first.
+Must hold (B15, P50, docs/leases.md): a give-back cannot overtake a forgery that a majority had first.
 """
 
 from desk import *

@@ -8,7 +8,7 @@
 //! | [`frontier`] | says in each reading how far the arrivals are complete, and reports a *gap* after a reboot |
 //! | [`stranded`] | finds the requests that nobody is working on any more |
 //!
-//! The market judges leases by those arrivals, frontiers and gaps. `docs/arrivals.md` has the whole protocol.
+//! The market judges leases by those arrivals, frontiers and gaps. `journal/receipts.md` has the whole protocol.
 
 pub(crate) mod frontier;
 mod give_back;
