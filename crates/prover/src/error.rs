@@ -7,7 +7,9 @@ pub enum DaemonError {
     #[error(transparent)]
     Refused(#[from] coppice_client::Error),
     /// A stake target needs the owner's key.
-    #[error("a hot key cannot stake; stake with the owner's key, and run without a stake target")]
+    #[error(
+        "a hot key cannot stake; run without a stake target, and use `coppice stake refill` with the owner's key"
+    )]
     HotKeyCannotStake,
     /// A process that started later has announced itself under the same machine name.
     #[error("another daemon has started on this account under the same machine name")]

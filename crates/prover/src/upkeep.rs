@@ -13,8 +13,8 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::Relaxed};
 use std::time::Duration;
 
-use coppice_client::{Error, Signer};
-use coppice_market::{Amount, Conditions, Instruction, ProverView, RefusalCode, Standing};
+use coppice_client::{Error, Refill, Signer};
+use coppice_market::{Amount, Conditions, ProverView, RefusalCode, Standing};
 use coppice_proof::{StandIn, SystemName};
 use tokio::sync::Notify;
 use tokio::time::{sleep, timeout};
@@ -26,9 +26,6 @@ use crate::{Config, DaemonError, Executor};
 /// How often a prover that is short of its stake target looks for money that was sent to it, and
 /// one machine of a farm for slashes of the others.
 const FUNDS_INTERVAL: Duration = Duration::from_secs(10);
-
-/// How often to read the account again because another order came first.
-const STAKING_TRIES: usize = 16;
 
 /// How long leaving may be held up by saying so. If the market never hears, one offer lapses.
 const FAREWELL: Duration = Duration::from_secs(5);
@@ -318,38 +315,14 @@ impl Upkeep {
         answer.map(|_| true)
     }
 
-    /// Each order has the nonce that was read with the stake, as in compare-and-swap. So of several
-    /// daemons that see one shortfall, only one makes it up.
+    /// Returns how much stake is still missing.
     async fn top_up(&self) -> Result<Amount, Error> {
         let Some(target) = self.config.stake_target else { return Ok(Amount::ZERO) };
-        let (client, mut fee, mut shortfall) = (self.signer.client(), Amount::ZERO, target);
-        for _ in 0..STAKING_TRIES {
-            let account = client.account(self.signer.account()).await?;
-            shortfall = target.saturating_sub(account.stake);
-            let cap = self.stake_cap.as_ref().filter(|cap| !cap.lifted.is_cancelled());
-            let room = cap.map_or(shortfall, |cap| cap.most.saturating_sub(account.stake));
-            let amount = shortfall.min(room).min(account.balance.saturating_sub(fee));
-            if amount == Amount::ZERO {
-                break;
-            }
-            // One coordinator's word must not lock up more than the owner chose.
-            let agreed = client.agreed_stake(self.signer.account()).await?;
-            if agreed != (account.next_nonce, account.stake) {
-                client.move_on();
-                continue;
-            }
-            match self.signer.order_at(account.next_nonce, Instruction::Stake(amount)).await {
-                Ok(()) => {
-                    tracing::info!(%amount, "staked");
-                    return Ok(shortfall - amount);
-                }
-                Err(error) if error.is(RefusalCode::NonceConflict) => {}
-                // The owner spent the balance meanwhile, or has given so many orders that this has a fee.
-                Err(error) if error.is(RefusalCode::InsufficientFunds) => {
-                    fee = client.agreed_rules().await?.order_fee;
-                }
-                Err(error) => return Err(error),
-            }
+        let cap = self.stake_cap.as_ref().filter(|cap| !cap.lifted.is_cancelled());
+        let most = cap.map_or(target, |cap| cap.most);
+        let Refill { staked, shortfall } = self.signer.refill_stake_at_most(target, most).await?;
+        if staked > Amount::ZERO {
+            tracing::info!(amount = %staked, "staked");
         }
         Ok(shortfall)
     }

@@ -6,7 +6,7 @@ use serde_json::Value;
 use crate::farm::{owner, start};
 use crate::network::Network;
 use crate::prover::{HOPELESS, ONE_LONG_JOB};
-use crate::user::{BAD_INPUT, eventually};
+use crate::user::{BAD_INPUT, REFUSED, eventually};
 
 fn sum(rows: &Value, field: &str, wanted: impl Fn(&Value) -> bool) -> u64 {
     let rows = rows.as_array().unwrap().iter().filter(|row| wanted(row));
@@ -92,4 +92,27 @@ fn a_daemon_s_metrics_count_the_slot_that_a_lease_holds() {
     eventually("a slot is in use", || metric("busy_slots") == 1.0);
     let busy = metric("busy_seconds_total");
     assert!(busy > 0.0 && metric("slot_seconds_total") > 2.0 * busy);
+}
+
+#[test]
+fn rewards_refill_the_stake_of_a_farm_on_hot_keys_to_its_target_and_no_further() {
+    let network = Network::start(1);
+    let (owner, operator) = (network.newcomer(), network.newcomer());
+    owner.run("coppice wallet new hot && coppice wallet authorize hot");
+    let (hot, target) = ("--account hot --owner default", 10_000_100);
+    owner.fails(&format!("coppice stake refill {target} {hot}"), REFUSED, "owner_only");
+    let first = owner.json(&format!("coppice stake refill {target}"));
+    assert_eq!([&first["staked"], &first["stake"]], [10_000_000; 2], "it has no more");
+
+    let refills = [(); 3].map(|()| owner.start(&format!("coppice stake refill {target} --follow")));
+    refills.iter().for_each(|it| _ = it.read_until("which is 100 short"));
+    let _prover = owner.start(&format!("coppice prover run {hot}"));
+    operator.run("coppice rollup register demo --depth 1; seq 10 > batch.txt");
+    operator.run("coppice batch submit --wait batch.txt");
+    refills.iter().for_each(|it| _ = it.read_until(&format!("The stake is {target}.")));
+
+    let earned = owner.json("coppice prover status")["prover"]["tally"]["rewards"].take();
+    let account = owner.json("coppice stake show");
+    assert_eq!([&account["stake"], &account["balance"]], [target, earned.as_u64().unwrap() - 100]);
+    assert_eq!(owner.json(&format!("coppice stake refill {target}"))["staked"], 0);
 }

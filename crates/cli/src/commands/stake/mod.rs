@@ -1,6 +1,7 @@
 //! `coppice stake`
 
 mod deposit;
+mod refill;
 mod show;
 mod unbond;
 mod withdraw;
@@ -21,6 +22,8 @@ Examples:
 pub(crate) enum Command {
     /// Move money from your balance into stake
     Deposit(deposit::Arguments),
+    /// Stake what is missing of a target, as rewards come in
+    Refill(refill::Arguments),
     /// Start the delay after which stake may be withdrawn
     Unbond(unbond::Arguments),
     /// Move unbonded stake back to your balance
@@ -34,6 +37,7 @@ impl Command {
     pub(crate) async fn run(self, output: Output) -> Outcome {
         match self {
             Self::Deposit(arguments) => deposit::run(arguments, output).await,
+            Self::Refill(arguments) => refill::run(arguments, output).await,
             Self::Unbond(arguments) => unbond::run(arguments, output).await,
             Self::Withdraw(arguments) => withdraw::run(arguments, output).await,
             Self::Show(arguments) => show::run(arguments, output).await,
