@@ -61,6 +61,7 @@ function describe({ status, time, lease_time }, tree, crown, times, search) {
     h('section.card.stage', {},
       h('div.canvas', {}, crown.describe(), legend(tree)),
       h('div.panel', {}, countdown(batch), levels(batch), facts(
+        record.label && ['Label', h('span.batch-label', {}, record.label)],
         ['Transactions', `${count(record.transaction_count)} in ${size(record.data.size)}`],
         ['Tree', `${plural(tree.leaves, 'leaf', 'leaves')}, ${plural(tree.jobs.length, 'job')}`],
         ['Sealed', moment(record.sealed_at)],

@@ -88,7 +88,8 @@ function costs(batches, balance, { isComplete }) {
 }
 
 const list = (batches, known, now) => table(batches, [
-  ['Batch', batch => h('b', {}, link(to.batch(batch.id), `#${numberOf(batch.id)}`))],
+  ['Batch', batch => [h('b', {}, link(to.batch(batch.id), `#${numberOf(batch.id)}`)),
+    batch.record.label && [' ', h('span.batch-label.muted', {}, batch.record.label)]]],
   ['State', batch => state(!batch.isAbandoned && orphanedBy(batch.id.sequence, known) ? ORPHANED : BATCH_STATES[batch.state])],
   ['Jobs proved', progress, 'wide stretch'],
   ['Transactions', batch => count(batch.record.transaction_count), 'number wide'],

@@ -123,7 +123,8 @@ async fn clear(signer: &Signer, expected: Submission) -> Result<Clearance, Error
 
 /// Whether the market's preview accepts `submission` whenever it accepts `draft`.
 fn covers(draft: &Submission, submission: &Submission) -> bool {
-    let Submission { batch, data, sealed_at: _, rewind, start, tree, max_fee } = *submission;
+    let Submission { batch, data, sealed_at: _, rewind, start, tree, max_fee, label: _ } =
+        *submission;
     batch == draft.batch
         && data.size <= draft.data.size
         && rewind.is_none()

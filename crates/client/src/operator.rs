@@ -9,8 +9,8 @@ use coppice_market::{
     Refusal, RefusalCode, Registration, Rewind, Submission, Timestamp,
 };
 use coppice_proof::{
-    BatchId, BatchQuery, Blob, CheckError, Epoch, GuestProgram, Profile, RollupName, Sequence,
-    Settings, State, Systems, Transactions, Tree,
+    BatchId, BatchQuery, Blob, CheckError, Epoch, GuestProgram, Label, Profile, RollupName,
+    Sequence, Settings, State, Systems, Transactions, Tree,
 };
 use coppice_protocol::ApiError;
 use futures::future::RemoteHandle;
@@ -68,18 +68,21 @@ pub struct BatchOptions {
     /// The most that it may take from the balance: its escrow and its handling fee together. If it needs
     /// more it is refused with [`RefusalCode::FeeTooHigh`], and pays nothing.
     pub max_fee: Option<coppice_market::Amount>,
+    /// What to call it, such as its range of blocks. It comes back in every [`BatchRecord`]. A network
+    /// of release 0.3.0 refuses a batch with a label as malformed.
+    pub label: Option<Label>,
 }
 
 impl BatchOptions {
     /// What to ask a quote for, if a batch of so many `data_bytes` is to be submitted with these.
     pub fn query(self, rollup: RollupName, data_bytes: u64) -> QuoteQuery {
-        let Self { rewind, start, tree, max_fee } = self;
+        let Self { rewind, start, tree, max_fee, label: _ } = self;
         QuoteQuery { rewind, start, tree, max_fee, ..QuoteQuery::new(rollup, data_bytes) }
     }
 
     pub(crate) fn submission(self, batch: BatchId, data: Blob, sealed_at: Timestamp) -> Submission {
-        let Self { rewind, start, tree, max_fee } = self;
-        Submission { batch, data, sealed_at, rewind, start, tree, max_fee }
+        let Self { rewind, start, tree, max_fee, label } = self;
+        Submission { batch, data, sealed_at, rewind, start, tree, max_fee, label }
     }
 }
 

@@ -249,6 +249,7 @@ fn events_of(number: u64) -> Vec<Event> {
     let record = BatchRecord {
         abandonment: None,
         failing: None,
+        label: None,
         admission,
         data,
         transaction_count: 256,

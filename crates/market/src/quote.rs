@@ -91,6 +91,7 @@ impl QuoteQuery {
             rewind,
             tree,
             max_fee,
+            label: None,
         };
         Signed {
             account: rollup.operator,

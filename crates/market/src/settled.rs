@@ -4,7 +4,9 @@
 //! [`Refusal::Forgotten`], and the gateway finds the record and calls its `answer`.
 
 use bytes::Bytes;
-use coppice_proof::{Address, BatchId, Digest, JobSpan, MachineName, Position, ProofId, Task};
+use coppice_proof::{
+    Address, BatchId, Digest, JobSpan, Label, MachineName, Position, ProofId, Task,
+};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -57,6 +59,8 @@ pub struct BatchRecord {
     pub abandonment: Option<Abandonment>,
     /// Set while one of its jobs is failing on every prover.
     pub failing: Option<Failing>,
+    /// What its operator calls it.
+    pub label: Option<Label>,
 }
 
 /// A job that a whole panel of provers has given back. Its operator may want to abandon the batch.
@@ -74,13 +78,14 @@ impl BatchRecord {
         self.finality.is_none() && self.abandonment.is_none()
     }
 
-    /// The answer to another submission under this number and epoch. One that names no tree is
-    /// a repeat whatever its leaves, since its transactions have been accepted.
+    /// The answer to another submission under this number and epoch. One that names no tree, or no
+    /// label, is a repeat whatever those are, since its transactions have been accepted.
     pub fn answer(&self, submission: &Submission) -> Result<Receipt, Refusal> {
         let Admission { start, rewind, tree, .. } = self.admission;
         let asked_tree = submission.tree.unwrap_or(tree);
         if (submission.data, submission.effective_rewind(), asked_tree) == (self.data, rewind, tree)
             && submission.start.is_none_or(|expected| expected == start)
+            && submission.label.is_none_or(|label| Some(label) == self.label)
         {
             Ok(Receipt::Admitted(self.admission))
         } else if self.abandonment.is_some() {

@@ -98,11 +98,44 @@ fn an_expected_start_is_an_action_that_an_older_coordinator_cannot_take_for_a_su
             start,
             tree: None,
             max_fee: None,
+            label: None,
         });
         let wire: proto::Action = action.clone().to_wire();
         let older = OlderAction::decode(&wire.encode_to_vec()[..]).unwrap();
         assert_eq!(older.submit.is_some(), start.is_none());
         assert_eq!(Action::from_wire(wire), Ok(action));
+    }
+}
+
+/// Release 0.3.0 would ignore a new field of either action that it knows.
+#[test]
+fn a_label_is_an_action_that_an_older_coordinator_cannot_take_for_a_submission() {
+    #[derive(PartialEq, Message)]
+    struct OlderAction {
+        #[prost(message, optional, tag = "4")]
+        submit: Option<proto::Submission>,
+        #[prost(message, optional, tag = "10")]
+        submit_extended: Option<proto::ExtendedSubmission>,
+    }
+    let action = Action::Submit(coppice_market::Submission {
+        batch: "kestrel/0".parse().unwrap(),
+        data: coppice_market::Blob::of(b"data"),
+        sealed_at: Default::default(),
+        rewind: None,
+        start: None,
+        tree: coppice_proof::Tree::new(3),
+        max_fee: Some(coppice_market::Amount(7)),
+        label: "blocks 1-9".parse().ok(),
+    });
+    let wire: proto::Action = action.clone().to_wire();
+    assert_eq!(OlderAction::decode(&wire.encode_to_vec()[..]), Ok(OlderAction::default()));
+    assert_eq!(Action::from_wire(wire.clone()), Ok(action));
+
+    let Some(proto::action::Kind::SubmitLabelled(labelled)) = wire.kind else { panic!() };
+    for label in [String::new(), "a".repeat(81), "\x1b[2J".into()] {
+        let bad = proto::LabelledSubmission { label, ..labelled.clone() };
+        let kind = Some(proto::action::Kind::SubmitLabelled(bad));
+        assert!(Action::from_wire(proto::Action { kind }).is_err());
     }
 }
 

@@ -224,6 +224,7 @@ fn abandoning(offer: &Assignment) -> Result<Value> {
             start: None,
             tree: None,
             max_fee: None,
+            label: None,
         }
         .into(),
     ];
@@ -254,19 +255,20 @@ fn vectors() -> Result<Value> {
     };
     let sealed_at = Timestamp(1_800_000_000_000);
     let cause = FailureCause::OutOfMemory;
+    let submission = Submission {
+        batch: id,
+        data: Blob::of(data.bytes()),
+        sealed_at,
+        rewind: None,
+        start: None,
+        tree: None,
+        max_fee: None,
+        label: None,
+    };
     let actions: [Action; 6] = [
         Order { nonce: 0, id: None, instruction: Instruction::Faucet }.into(),
         Order { nonce: 1, id: None, instruction: Instruction::Stake(Amount(u64::MAX)) }.into(),
-        Submission {
-            batch: id,
-            data: Blob::of(data.bytes()),
-            sealed_at,
-            rewind: None,
-            start: None,
-            tree: None,
-            max_fee: None,
-        }
-        .into(),
+        submission.into(),
         Claim::from(&offer).into(),
         GiveBack { lease: offer.lease, terms: Some(offer.terms()), cause, objection: None }.into(),
         Order { nonce: 2, id: Some(0x0123_4567_89ab_cdef), instruction: Instruction::Faucet }
@@ -276,7 +278,8 @@ fn vectors() -> Result<Value> {
     Ok(json!({
         "abandoning": abandoning(&offer)?,
         "expiring": expiring(id, &data),
-        "expected_start": request(Submission { batch: id, data: Blob::of(data.bytes()), sealed_at, rewind: None, start: Some(START), tree: None, max_fee: None }.into()),
+        "expected_start": request(Submission { start: Some(START), ..submission }.into()),
+        "labelled": request(Submission { label: Some("blocks 100-199".parse()?), ..submission }.into()),
         "network": NETWORK,
         "key": { "secret": hex(key().secret()), "address": key().address() },
         "requests": actions.map(request),

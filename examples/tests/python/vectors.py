@@ -35,7 +35,7 @@ genesis = {"stand_in": {"hashes_per_second": batch["hashes_per_second"]}}
 
 wallet = Wallet(None, Account.from_key(vectors["key"]["secret"]), network, genesis)
 assert wallet.address == vectors["key"]["address"]
-others = [vectors["expiring"], vectors["expected_start"]]
+others = [vectors["expiring"], vectors["expected_start"], vectors["labelled"]]
 for request in vectors["requests"] + vectors["abandoning"]["requests"] + others:
     payload = Request.FromString(request["payload"]["protobuf"])
     ((field, action),) = payload.action.ListFields()

@@ -266,6 +266,7 @@ impl Batcher {
             start: (!skips).then_some(anchor.state),
             tree: Some(tree),
             max_fee: None,
+            label: None,
         };
         let cycles = plan.leaves.iter().map(|leaf| leaf.budget).sum();
         let (batch, planned) = (rollup.next_batch(), sealed.transactions.with_plan(plan)?);

@@ -17,6 +17,7 @@ mod farm_books;
 mod first_process;
 mod guides;
 mod hosts;
+mod labels;
 mod money;
 mod monitoring;
 mod names;

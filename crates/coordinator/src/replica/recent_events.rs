@@ -92,6 +92,7 @@ mod tests {
         let (start, end, fee) = (State(Digest::ZERO), State(Digest::ZERO), Default::default());
         let batch = BatchRecord {
             failing: None,
+            label: None,
             admission: Admission {
                 batch,
                 admitted_at: time,

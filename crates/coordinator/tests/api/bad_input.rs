@@ -100,6 +100,7 @@ async fn an_empty_oversized_or_mangled_batch() -> Result<()> {
             start: None,
             tree: None,
             max_fee: None,
+            label: None,
         };
         let request = scene.owner.sign(submission).await?;
         scene.client.submit(&request, Bytes::copy_from_slice(sent)).await
@@ -261,6 +262,7 @@ async fn a_batch_that_is_refused_after_its_vetting_cannot_be_vetted_without_end(
         start: None,
         tree: None,
         max_fee: None,
+        label: None,
     };
     let pieces =
         [BatchPiece::Request(scene.owner.sign(submission).await?), BatchPiece::Chunk(junk)];

@@ -81,6 +81,7 @@ async fn every_kind_of_request_applies_once() -> Result<()> {
         start: None,
         tree: None,
         max_fee: None,
+        label: None,
     };
     let rules = scene.cluster.genesis().rules.clone();
     let handling_fee = rules.handling_fee(

@@ -27,6 +27,7 @@ async fn submit(signer: &Signer, batch: BatchId, rewind: Option<Rewind>) -> Resu
         start: None,
         tree: None,
         max_fee: None,
+        label: None,
     };
     signer.client().submit(&signer.sign(submission).await?, data).await
 }

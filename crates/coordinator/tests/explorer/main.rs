@@ -11,7 +11,7 @@ mod ways_in;
 
 use std::sync::Arc;
 
-use coppice_client::{Operator, Signer};
+use coppice_client::{BatchOptions, Operator, Signer};
 use coppice_market::{Amount, Instruction, LeaseId, Policy, Registration, Rewind, Span};
 use coppice_proof::{BatchId, Depth, Digest, Sequence, StandInSettings, State, Transactions, Work};
 use coppice_protocol::{GenesisFile, RpcUrl};
@@ -235,6 +235,28 @@ async fn any_name_is_shown_as_text_leads_to_its_own_pages_and_fits_a_phone() {
         browser.sees("h1", section).await;
         browser.until(is_harmless).await;
     }
+    browser.close().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_label_is_shown_as_text_and_fits_a_phone() {
+    let Some(mut browser) = Browser::open().await else { return };
+    let cluster = Cluster::builder(1).genesis(unhurried).start().await;
+    let mut operator = register(&cluster.signer().await, "kestrel", 0, Work(1)).await;
+    let label = format!("{:W<80}", HOSTILE_NAMES[0]);
+    let options = BatchOptions { label: label.parse().ok(), ..BatchOptions::default() };
+    let transactions = Transactions::new(["payment"]).unwrap();
+    let batch = operator.submit_with(options, &transactions).await.unwrap().batch;
+    let is_harmless =
+        "!document.querySelector('main img') && document.documentElement.scrollWidth <= innerWidth";
+    browser.resize(360).await;
+
+    browser.go(&first_coordinator(&cluster).explorer_of(batch)).await;
+    browser.sees(".facts .batch-label", &label).await;
+    browser.until(is_harmless).await;
+    browser.follows(".trail a", "kestrel").await;
+    browser.sees("td .batch-label", &label).await;
+    browser.until(is_harmless).await;
     browser.close().await;
 }
 

@@ -408,6 +408,7 @@ impl Stage {
             start: None,
             tree: None,
             max_fee: None,
+            label: None,
         }
     }
 

@@ -111,6 +111,7 @@ impl Batch {
         let record = BatchRecord {
             abandonment: None,
             failing: None,
+            label: None,
             admission: Admission {
                 rewind: None,
                 depth: coppice_proof::Depth::DEFAULT,

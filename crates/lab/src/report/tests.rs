@@ -41,6 +41,7 @@ impl Transcript {
     fn tell(&mut self, seconds: f64, number: u64, change: BatchChange) {
         let batch = BatchRecord {
             failing: None,
+            label: None,
             admission: admission(number),
             data: Blob::of(b""),
             transaction_count: 1,

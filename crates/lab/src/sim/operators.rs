@@ -151,7 +151,16 @@ impl SimulatedRollup {
         let tree = self.rollup.chosen_tree(batch.sequence);
         (
             pending,
-            Submission { batch, data, sealed_at, rewind: None, start: None, tree, max_fee: None },
+            Submission {
+                batch,
+                data,
+                sealed_at,
+                rewind: None,
+                start: None,
+                tree,
+                max_fee: None,
+                label: None,
+            },
         )
     }
 }

@@ -1,6 +1,6 @@
 //! What an operator asks about its batches.
 
-use coppice_proof::{BatchId, Digest, Epoch, RollupName, Sequence, State, Tree};
+use coppice_proof::{BatchId, Digest, Epoch, Label, RollupName, Sequence, State, Tree};
 use serde::{Deserialize, Serialize};
 
 use crate::{Amount, Blob, Timestamp};
@@ -48,6 +48,8 @@ pub struct Submission {
     pub tree: Option<Tree>,
     /// The most that the operator will pay: the escrow and the handling fee together.
     pub max_fee: Option<Amount>,
+    /// What the operator calls it.
+    pub label: Option<Label>,
 }
 
 /// An earlier final state of a rollup, from which a batch starts. The batches that came after that

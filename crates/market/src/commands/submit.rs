@@ -173,7 +173,7 @@ impl Market {
         if manifest.transaction_count == 0 {
             return Err(Refusal::EmptyBatch);
         }
-        let Submission { batch: id, data, sealed_at, .. } = signed.request;
+        let Submission { batch: id, data, sealed_at, label, .. } = signed.request;
         let work = |position| manifest.work(position);
         let BatchFees { fee, handling_fee } =
             self.judge_submission(&signed, work, plans.witness_bytes())?;
@@ -210,6 +210,7 @@ impl Market {
             finality: None,
             abandonment: None,
             failing: None,
+            label,
         };
         let tariff = self.tariff(profile.system);
         self.rollups.admit(Batch::new(record, finding, declaration, tariff, signed.account));

@@ -287,6 +287,7 @@ impl World {
                     start: None,
                     tree: None,
                     max_fee: None,
+                    label: None,
                 },
             ),
             finding: BatchFinding { profile, manifest, plans: Default::default() },

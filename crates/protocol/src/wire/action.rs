@@ -2,8 +2,9 @@
 //!
 //! A coordinator ignores a field that it does not know, and refuses an action that it does not know.
 //! So a new condition on a request is a new action, and never a new field: a submission that expects
-//! a start, has an uneven tree or caps its fee travels as `submit_extended`, and an announcement with
-//! conditions as `announce_conditional`. Any other has the bytes that it always had.
+//! a start, has an uneven tree or caps its fee travels as `submit_extended`, one with a label as
+//! `submit_labelled`, and an announcement with conditions as `announce_conditional`. Any other has the
+//! bytes that it always had.
 
 use coppice_market::{Announcement, Conditions, Submission};
 
@@ -44,9 +45,12 @@ impl Wire<proto::Action> for Action {
             Kind::Submit(submission) => submission_from_wire(submission, None)
                 .map(Action::Submit)
                 .map_err(|error| error.within("submit")),
-            Kind::SubmitExtended(wire) => {
-                extended_from_wire(wire).map_err(|error| error.within("submit_extended"))
-            }
+            Kind::SubmitExtended(wire) => extended_from_wire(wire)
+                .map(Action::Submit)
+                .map_err(|error| error.within("submit_extended")),
+            Kind::SubmitLabelled(wire) => labelled_from_wire(wire)
+                .map(Action::Submit)
+                .map_err(|error| error.within("submit_labelled")),
             Kind::Deliver(delivery) => field("deliver", delivery).map(Action::Deliver),
             Kind::Upload(upload) => field("upload", upload).map(Action::Upload),
             Kind::Hello(hello) => field("hello", hello).map(Action::Hello),
@@ -60,7 +64,7 @@ impl Wire<proto::Action> for Action {
 required!(Action as proto::Action);
 
 fn submission_to_wire(submission: Submission) -> Kind {
-    let Submission { batch, data, sealed_at, rewind, start, tree, max_fee } = submission;
+    let Submission { batch, data, sealed_at, rewind, start, tree, max_fee, label } = submission;
     let (depth, leaves) = choice_to_wire(tree);
     let submission = proto::Submission {
         batch: batch.to_wire(),
@@ -69,26 +73,36 @@ fn submission_to_wire(submission: Submission) -> Kind {
         rewind: rewind.to_wire(),
         depth,
     };
-    match (start, leaves, max_fee) {
-        (None, None, None) => Kind::Submit(submission),
-        _ => Kind::SubmitExtended(proto::ExtendedSubmission {
-            submission: Some(submission),
-            start: start.to_wire(),
-            leaves,
-            max_fee: max_fee.to_wire(),
+    if let (None, None, None, None) = (start, leaves, max_fee, label) {
+        return Kind::Submit(submission);
+    }
+    let extended = proto::ExtendedSubmission {
+        submission: Some(submission),
+        start: start.to_wire(),
+        leaves,
+        max_fee: max_fee.to_wire(),
+    };
+    match label {
+        None => Kind::SubmitExtended(extended),
+        Some(label) => Kind::SubmitLabelled(proto::LabelledSubmission {
+            submission: Some(extended),
+            label: label.to_wire(),
         }),
     }
 }
 
-fn extended_from_wire(wire: proto::ExtendedSubmission) -> Result<Action, Malformed> {
+fn labelled_from_wire(wire: proto::LabelledSubmission) -> Result<Submission, Malformed> {
+    let proto::LabelledSubmission { submission, label } = wire;
+    let extended = present(submission).and_then(extended_from_wire);
+    let extended = extended.map_err(|error| error.within("submission"))?;
+    Ok(Submission { label: Some(field("label", label)?), ..extended })
+}
+
+fn extended_from_wire(wire: proto::ExtendedSubmission) -> Result<Submission, Malformed> {
     let proto::ExtendedSubmission { submission, start, leaves, max_fee } = wire;
     let plain = present(submission).and_then(|wire| submission_from_wire(wire, leaves));
     let plain = plain.map_err(|error| error.within("submission"))?;
-    Ok(Action::Submit(Submission {
-        start: field("start", start)?,
-        max_fee: field("max_fee", max_fee)?,
-        ..plain
-    }))
+    Ok(Submission { start: field("start", start)?, max_fee: field("max_fee", max_fee)?, ..plain })
 }
 
 fn submission_from_wire(
@@ -104,6 +118,7 @@ fn submission_from_wire(
         start: None,
         tree: choice_from_wire(depth, leaves)?,
         max_fee: None,
+        label: None,
     })
 }
 

@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use coppice_market::{Amount, LeaseTime, OtherHotKeys, Span, Timestamp};
 use coppice_proof::{
-    Address, Capabilities, Depth, Digest, Epoch, Keccak, MachineName, ProofId, RollupName,
+    Address, Capabilities, Depth, Digest, Epoch, Keccak, Label, MachineName, ProofId, RollupName,
     Sequence, Settings, State, SystemName, Work,
 };
 
@@ -42,7 +42,7 @@ macro_rules! names {
         });
     )*};
 }
-names!(MachineName, RollupName, SystemName);
+names!(Label, MachineName, RollupName, SystemName);
 
 convert!(Depth as u32, |depth| depth.get().into(), |wire| {
     Depth::try_from(u8::from_wire(wire)?).map_err(Malformed::new)

@@ -244,7 +244,7 @@ fn own_tree(batch: BatchId) -> Option<Tree> {
 }
 
 fn options(batch: BatchId, rewind: Option<Rewind>) -> BatchOptions {
-    BatchOptions { rewind, start: None, tree: own_tree(batch), max_fee: None }
+    BatchOptions { rewind, start: None, tree: own_tree(batch), max_fee: None, label: None }
 }
 
 fn key(seed: Seed) -> Key {

@@ -44,6 +44,7 @@ pub(super) async fn submit_unpaid(plot: &Plot, client: &Client, recorder: &Recor
             start: None,
             tree: None,
             max_fee: None,
+            label: None,
         };
         let answer =
             client.submit(&signer.sign(submission).await?, transactions.bytes().clone()).await;

@@ -103,6 +103,7 @@ impl Story {
             start: None,
             tree: None,
             max_fee: None,
+            label: None,
         };
         let request = self.sign(node, &operator, submission);
         let chunks = || stream::iter([Ok(self.data.clone())]);

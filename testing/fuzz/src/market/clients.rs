@@ -151,6 +151,7 @@ impl Clients {
             start: rollup.undone.and_then(|it| it.rewind).map(|_| rollup.state),
             tree: None,
             max_fee: None,
+            label: None,
         };
         Vetted {
             signed: signed(rollup.operator, submission),

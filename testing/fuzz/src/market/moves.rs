@@ -221,6 +221,7 @@ impl Clients {
         let mut vetted = self.submission(rollup, works);
         let (submission, manifest) = (&mut vetted.signed.request, &mut vetted.finding.manifest);
         match dice.below(32) {
+            6 | 7 => submission.label = "blocks 1-9".parse().ok(),
             8..=11 => submission.start = None,
             12..=14 => submission.max_fee = Some(Amount(1 << (8 + dice.below(12)))),
             15..=18 => {

@@ -8,7 +8,7 @@ pub(super) fn check(
     answer: &Result<Receipt, Refusal>,
     before: &Market,
 ) {
-    let Submission { batch, data, sealed_at, rewind, start, tree, max_fee } = signed.request;
+    let Submission { batch, data, sealed_at, rewind, start, tree, max_fee, .. } = signed.request;
     let code = answer.as_ref().err().map(Refusal::code);
     let is_next = before.rollup(batch.rollup).is_some_and(|it| it.next_batch() == batch);
     if !is_next || finding.manifest.transaction_count == 0 || code.is_some_and(is_beyond_a_query) {

@@ -184,6 +184,7 @@ pub(super) async fn submit_unpaid(plot: &Plot, victim: &Member) -> Result<()> {
         start: None,
         tree: None,
         max_fee: None,
+        label: None,
     };
     let pieces = [BatchPiece::Request(sign(plot, &pauper, submission)), BatchPiece::Chunk(data)];
     let upload = pieces.map(|piece| frame(&Wire::<proto::BatchPiece>::to_wire(piece)));

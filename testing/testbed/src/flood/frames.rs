@@ -44,6 +44,7 @@ pub(super) async fn hoard(plot: &Plot, victim: &Member) -> Result<()> {
         data: Blob { digest: Digest::ZERO, size: plot.max_batch_bytes },
         sealed_at: Timestamp(0),
         max_fee: None,
+        label: None,
     };
     let request =
         SignedRequest::new(&plot.insider, plot.network, plot.insider.address(), submission);

@@ -34,7 +34,7 @@ Examples:
 #[command(after_help = EXAMPLES)]
 pub(crate) enum Command {
     /// Submit a file of transactions to be proved
-    Submit(submit::Arguments),
+    Submit(Box<submit::Arguments>),
     /// Show how far a batch has come, level by level
     #[command(alias = "show")]
     Status(status::Arguments),
@@ -53,7 +53,7 @@ pub(crate) enum Command {
 impl Command {
     pub(crate) async fn run(self, output: Output) -> Outcome {
         match self {
-            Self::Submit(arguments) => submit::run(arguments, output).await,
+            Self::Submit(arguments) => submit::run(*arguments, output).await,
             Self::Status(arguments) => status::run(arguments, output).await,
             Self::Watch(arguments) => watch::run(arguments, output).await,
             Self::Proof(arguments) => proof::run(arguments, output).await,

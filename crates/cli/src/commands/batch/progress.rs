@@ -190,6 +190,7 @@ mod tests {
         };
         let record = BatchRecord {
             failing: None,
+            label: None,
             admission,
             data: Blob::of(b""),
             transaction_count: 1,

@@ -69,8 +69,11 @@ pub(crate) async fn run(Arguments { batch, network }: Arguments, output: Output)
     };
     let rewound = admission.rewind.map(|it| format!(", {}", progress::rewound_to(it)));
     let mut table = Table::default();
+    table.field("batch", admission.batch);
+    if let Some(label) = view.record.label {
+        table.field("label", label);
+    }
     table
-        .field("batch", admission.batch)
         .field("status", format!("{}{standing}", progress::outlook(&view)))
         .field("sealed", date(sealed_at))
         .field("transactions", format!("{transaction_count}, in {} bytes", data.size))

@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use coppice_client::{BatchOptions, Client, Error, Signer};
 use coppice_market::{Admission, BatchRecord, QuoteQuery, RefusalCode, Rewind, Timestamp};
 use coppice_proof::{
-    BatchId, BatchQuery, Depth, Epoch, RollupName, Sequence, State, Transactions, Tree,
+    BatchId, BatchQuery, Depth, Epoch, Label, RollupName, Sequence, State, Transactions, Tree,
 };
 use coppice_protocol::{ApiError, ErrorCode};
 use futures::future::OptionFuture;
@@ -68,6 +68,10 @@ pub(crate) struct Arguments {
     /// needs more it is refused, and pays nothing. --dry-run gives both amounts
     #[arg(long, env = "COPPICE_MAX_FEE", value_name = "AMOUNT")]
     max_fee: Option<coppice_market::Amount>,
+    /// What to call the batch, such as its range of blocks: up to 80 characters of printable ASCII.
+    /// It is public, and comes back in the batch's status and events
+    #[arg(long, value_name = "TEXT")]
+    label: Option<Label>,
     /// Give this batch so many leaves, from 1 to 1024, and pay for that tree alone [default: 2^depth,
     /// by the rollup's depth]
     #[arg(long, value_name = "N")]
@@ -158,7 +162,8 @@ pub(crate) async fn run(arguments: Arguments, output: Output) -> Outcome {
         plan.as_ref().map_or(Ok(transactions.clone()), |it| it.apply(&transactions))?;
     let rewind = arguments.rewind_to.map(|target| rewind(signer.client(), rollup, target));
     let rewind = OptionFuture::from(rewind).await.transpose()?;
-    let options = BatchOptions { rewind, start: arguments.start, tree, max_fee: arguments.max_fee };
+    let Arguments { start, max_fee, label, .. } = arguments;
+    let options = BatchOptions { rewind, start, tree, max_fee, label };
     let advise = |failure: Failure| failure.if_code("start_needed", START_ADVICE);
     if arguments.dry_run {
         return dry_run(&arguments, options, &signer, rollup, &transactions, output)

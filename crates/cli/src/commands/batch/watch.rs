@@ -99,7 +99,8 @@ pub(crate) fn describe(RollupEvent { time, change, batch, objection, .. }: &Roll
             let rewound =
                 batch.admission.rewind.map(|it| format!(", {}", progress::rewound_to(it)));
             let (count, rewound) = (batch.transaction_count, rewound.unwrap_or_default());
-            format!("{name} accepted, with {count} transactions{rewound}")
+            let label = batch.label.map(|it| format!(", labelled {it:?}")).unwrap_or_default();
+            format!("{name} accepted, with {count} transactions{rewound}{label}")
         }
         BatchChange::Late => format!("{name} is LATE, and goes on proving"),
         BatchChange::Failing => {

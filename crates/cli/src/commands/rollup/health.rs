@@ -260,6 +260,7 @@ mod tests {
             finality: None,
             abandonment: None,
             failing: None,
+            label: None,
         })
     }
 

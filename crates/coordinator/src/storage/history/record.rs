@@ -2,9 +2,9 @@
 
 use bytes::Bytes;
 use coppice_market::{
-    Blob, LeaseId, LeaseOutcome, LeaseRecord, Pot, ProvedBatch, Reason, RollupEvent,
+    BatchView, Blob, LeaseId, LeaseOutcome, LeaseRecord, Pot, ProvedBatch, Reason, RollupEvent,
 };
-use coppice_proof::{BatchId, Epoch, Tree};
+use coppice_proof::{BatchId, Epoch, Label, Tree};
 use serde::{Deserialize, Serialize};
 
 use super::keys::Topic;
@@ -49,13 +49,17 @@ pub(super) enum Record {
     ProvedInSpans(Box<ProvedInSpansV1>),
     /// A lease, of one job or several, that was given back and then delivered after all.
     RecantedLease(Box<SpanLeaseV1>),
+    /// Any event of a batch that has a label.
+    RollupWithLabel(Box<RollupEventV1>, Tree, Option<ObjectionSummaryV1>, Box<Label>),
+    /// An abandoned batch that has a label.
+    UnfinishedWithLabel(Box<BatchViewV1>, Box<Label>),
 }
 
 /// What one abandon did, so that answering it again reads none of its other batches.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(super) struct EndOfEpoch {
     pub(super) epoch: Epoch,
-    /// The first batch that was abandoned, as it stood then. Its number of leaves is not kept.
+    /// The first batch that was abandoned, as it stood then. Its leaves and its label are not kept.
     pub(super) first: BatchRecordV1,
     pub(super) receipt: AbandonReceiptV1,
 }
@@ -95,8 +99,12 @@ impl Record {
     }
 
     pub(super) fn of_rollup_event(event: RollupEvent) -> Record {
-        let objection = event.objection.clone();
+        let (objection, label) = (event.objection.clone(), event.batch.label);
         let (admission, stored) = (event.batch.admission, Box::new(Stored::store(event)));
+        if let Some(label) = label {
+            let objection = Stored::store(objection);
+            return Record::RollupWithLabel(stored, admission.tree, objection, Box::new(label));
+        }
         if let Some(objection) = objection {
             return Record::RollupWithObjection(stored, admission.tree, Stored::store(objection));
         }
@@ -109,6 +117,11 @@ impl Record {
     pub(super) fn into_rollup_event(self) -> Option<RollupEvent> {
         match self {
             Record::Rollup(event) => Some((*event).load()),
+            Record::RollupWithLabel(event, tree, objection, label) => {
+                let mut event = Record::RollupWithTree(event, tree).into_rollup_event()?;
+                (event.objection, event.batch.label) = (objection.load(), Some(*label));
+                Some(event)
+            }
             Record::RollupWithObjection(event, tree, objection) => {
                 let event = Record::RollupWithTree(event, tree).into_rollup_event()?;
                 Some(RollupEvent { objection: Some(objection.load()), ..event })
@@ -120,6 +133,24 @@ impl Record {
             }
             _ => None,
         }
+    }
+
+    pub(super) fn of_unfinished(view: &BatchView) -> Record {
+        let stored = Box::new(Stored::store(view.clone()));
+        match view.record.label {
+            Some(label) => Record::UnfinishedWithLabel(stored, Box::new(label)),
+            None => Record::Unfinished(stored),
+        }
+    }
+
+    pub(super) fn into_unfinished(self) -> Option<BatchView> {
+        let (mut view, label): (BatchView, _) = match self {
+            Record::Unfinished(view) => ((*view).load(), None),
+            Record::UnfinishedWithLabel(view, label) => ((*view).load(), Some(*label)),
+            _ => return None,
+        };
+        view.record.label = label;
+        Some(view)
     }
 
     pub(super) fn proved(&self) -> Option<ProvedBatch> {
@@ -158,7 +189,8 @@ impl Record {
             }
             Record::Rollup(event)
             | Record::RollupWithTree(event, _)
-            | Record::RollupWithObjection(event, ..) => {
+            | Record::RollupWithObjection(event, ..)
+            | Record::RollupWithLabel(event, ..) => {
                 let BatchId { rollup, sequence, epoch } = event.batch.admission.batch;
                 let abandonment = event.batch.abandonment;
                 [
@@ -173,7 +205,9 @@ impl Record {
                 alone(Topic::Proofs(proved.batch))
             }
             Record::ProvedInSpans(proved) => alone(Topic::Proofs(proved.batch)),
-            Record::Unfinished(view) => alone(Topic::Unfinished(view.record.admission.batch)),
+            Record::Unfinished(view) | Record::UnfinishedWithLabel(view, _) => {
+                alone(Topic::Unfinished(view.record.admission.batch))
+            }
             Record::Lease(record) => alone(Topic::Lease(record.lease)),
             Record::LaterLease(record) | Record::StalledLease(record) => of_lease(record.lease),
             Record::SpanLease(span) | Record::RecantedLease(span) => of_lease(span.record.lease),

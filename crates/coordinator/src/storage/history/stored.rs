@@ -88,7 +88,7 @@ conversions! {
     AbandonReceiptV1 for AbandonReceipt { next, count, refund, reserved };
     BatchRecordV1 for BatchRecord {
         admission, data, transaction_count, sealed_at, late, finality, abandonment, failing
-    };
+    } else { label: None };
     AcceptedProofV1 for AcceptedProof { prover, id, blob };
     LevelProgressV1 for LevelProgress { jobs, leased, proved };
     FinalityV1 for Finality { at, refund, root };

@@ -152,8 +152,8 @@ impl World {
 
     fn batch(&self, fill: u8) -> Submission {
         let (batch, data) = (self.rollup.next_batch(), Blob::of(self.transactions(fill).bytes()));
-        let (sealed_at, rewind, start, tree, max_fee) = Default::default();
-        Submission { batch, data, sealed_at, rewind, start, tree, max_fee }
+        let (sealed_at, rewind, start, tree, max_fee, label) = Default::default();
+        Submission { batch, data, sealed_at, rewind, start, tree, max_fee, label }
     }
 
     /// Whether things are as `action` asks, if it names a state.

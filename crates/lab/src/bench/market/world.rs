@@ -184,6 +184,7 @@ impl World {
             start: None,
             tree: None,
             max_fee: None,
+            label: None,
         };
         self.apply(Command::Submit(self.vetted(
             OPERATOR,
