@@ -78,6 +78,19 @@ impl BatchRecord {
         self.finality.is_none() && self.abandonment.is_none()
     }
 
+    /// What it has taken from its operator and not given back, with the handling fee. While it is
+    /// open, that is the most that it can cost.
+    pub fn cost(&self) -> Amount {
+        let refund = self.finality.map(|it| it.refund).or(self.abandonment.map(|it| it.refund));
+        let Admission { fee, handling_fee, .. } = self.admission;
+        fee.saturating_sub(refund.unwrap_or(Amount::ZERO)).saturating_add(handling_fee)
+    }
+
+    /// The time from its seal until it was final.
+    pub fn latency(&self) -> Option<crate::Span> {
+        self.finality.map(|finality| finality.at - self.sealed_at)
+    }
+
     /// The answer to another submission under this number and epoch. One that names no tree, or no
     /// label, is a repeat whatever those are, since its transactions have been accepted.
     pub fn answer(&self, submission: &Submission) -> Result<Receipt, Refusal> {

@@ -18,6 +18,7 @@ mod first_process;
 mod guides;
 mod hosts;
 mod labels;
+mod listing;
 mod money;
 mod monitoring;
 mod names;

@@ -2,6 +2,7 @@
 
 mod abandon;
 mod certificate;
+mod list;
 mod progress;
 mod proof;
 mod quote;
@@ -26,6 +27,7 @@ again, and means the latest batch; demo/0@1 means the one of epoch 1, which foll
 Examples:
   coppice batch submit --rollup demo --wait transactions.txt
   coppice batch status demo/0
+  coppice batch list demo
   coppice batch watch kestrel
   coppice batch proof demo/0
   coppice batch abandon demo/1";
@@ -38,6 +40,8 @@ pub(crate) enum Command {
     /// Show how far a batch has come, level by level
     #[command(alias = "show")]
     Status(status::Arguments),
+    /// List a rollup's latest batches, with their labels, costs and latencies
+    List(list::Arguments),
     /// Follow one batch until it is final, or all the batches of a rollup
     Watch(watch::Arguments),
     /// Download a final batch's proof
@@ -55,6 +59,7 @@ impl Command {
         match self {
             Self::Submit(arguments) => submit::run(*arguments, output).await,
             Self::Status(arguments) => status::run(arguments, output).await,
+            Self::List(arguments) => list::run(arguments, output).await,
             Self::Watch(arguments) => watch::run(arguments, output).await,
             Self::Proof(arguments) => proof::run(arguments, output).await,
             Self::Certificate(arguments) => certificate::run(arguments, output).await,

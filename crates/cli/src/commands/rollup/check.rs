@@ -7,6 +7,7 @@ use crate::failure::Outcome;
 use crate::options::NetworkOptions;
 use crate::output::Output;
 use crate::table::Table;
+use crate::time::length;
 
 const EXAMPLES: &str = "\
 It exits with 1 if a batch is failing, late or at risk, if the backlog is full, or if the operator's
@@ -39,6 +40,12 @@ pub(crate) async fn run(
         .field("rollup", health.rollup)
         .field("backlog", format!("{} of {}", health.backlog, health.backlog_limit))
         .field("balance", format!("{}{}", health.balance, funded.unwrap_or_default()));
+    if let Some(number) = health.last_final {
+        let figures = health.last_final_cost.zip(health.last_final_latency_ms);
+        let figures =
+            figures.map(|(cost, it)| format!(", which cost {cost} and took {}", length(it)));
+        table.field("last final", format!("{number}{}", figures.unwrap_or_default()));
+    }
     if health.lacks_history {
         table.field("history", "cannot be read now, so final batches may be left out");
     }

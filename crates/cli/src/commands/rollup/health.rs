@@ -31,6 +31,11 @@ pub(super) struct Health {
     /// How many more batches like the latest the balance pays for, before any refund.
     pub(super) funded_batches: Option<u64>,
     last_accepted_at: Option<Timestamp>,
+    /// Every batch up to this one is final.
+    pub(super) last_final: Option<Sequence>,
+    /// What that batch cost, and its time from its seal until it was final, if it could be read.
+    pub(super) last_final_cost: Option<Amount>,
+    pub(super) last_final_latency_ms: Option<Span>,
     late: Vec<BatchId>,
     /// The open batches that are not late yet, and have no estimate within their deadlines.
     at_risk: Vec<BatchId>,
@@ -71,6 +76,8 @@ impl Health {
                 present_cost(&it.record, &rollup, &genesis.first_rules(), &rulebook.amendments)
             }),
         };
+        let newest_final = batches.iter().map(|it| it.record).find(|it| it.finality.is_some());
+        let last_final = newest_final.map(|it| it.admission.batch.sequence);
         Ok(Self {
             rollup: name,
             backlog: rollup.next_sequence.0.saturating_sub(rollup.next_final.0),
@@ -78,6 +85,9 @@ impl Health {
             balance: account.balance,
             funded_batches: cost.and_then(|cost| account.balance.0.checked_div(cost.0)),
             last_accepted_at: latest.map(|it| it.admitted_at),
+            last_final: last_final.or(rollup.next_final.0.checked_sub(1).map(Sequence)),
+            last_final_cost: newest_final.map(|it| it.cost()),
+            last_final_latency_ms: newest_final.and_then(|it| it.latency()),
             late: those(&is_late),
             at_risk: those(&|it| it.is_at_risk() && !is_late(it)),
             failing: those(&|it| it.record.is_open() && it.record.failing.is_some()),
@@ -138,10 +148,19 @@ impl Health {
             ("balance", "What its operator may spend", Some(self.balance.0)),
             ("funded_batches", "How many like the latest that pays for", self.funded_batches),
             ("last_accepted_time_seconds", "When its latest batch was accepted", accepted_at),
+            (
+                "last_final_batch",
+                "The number of its last final batch",
+                self.last_final.map(|it| it.0),
+            ),
+            ("last_final_cost", "What that batch cost", self.last_final_cost.map(|it| it.0)),
         ] {
             let value = value.map(|value| (self.rollup, value as f64));
             scrape.gauges(&format!("coppice_rollup_{name}"), help, "rollup", value);
         }
+        let latency = self.last_final_latency_ms.map(|it| (self.rollup, it.0 as f64 / 1000.0));
+        let help = "The time from that batch's seal until it was final";
+        scrape.gauges("coppice_rollup_last_final_latency_seconds", help, "rollup", latency);
     }
 }
 
@@ -285,6 +304,9 @@ mod tests {
             balance: Amount::ZERO,
             funded_batches: None,
             last_accepted_at: None,
+            last_final: None,
+            last_final_cost: None,
+            last_final_latency_ms: None,
             late: Vec::new(),
             at_risk: Vec::new(),
             failing: Vec::new(),
