@@ -59,3 +59,21 @@ The demo's steps ran in three parts: the proofs, the wrap, and the script as a w
 
 A test once had `settle` print the state from before its batch. Two reads at one block hash had disagreed, most likely because anvil answers from the state that it is mining.
 So `next` and `state` now come in one read, and the state that is printed must itself show the work done.
+
+## A review of the contract
+
+A model that had not written it read `Settlement.sol`, the generated verifier, the merge's rules and OpenVM's root circuit. That is no audit. It found nothing to change in the contract, and one gap beside it.
+
+| asked | answer |
+|---|---|
+| Is the program bound? | The verifier's inputs are the contract's own keys. The number of leaves picks the leaf's or the merge's, and all three keys are in the claim, which each merge passes up |
+| Can a merge that verified nothing be wrapped? | The root circuit requires a successful end, and the deferrals' hook as a constant. With no deferrals' proof it requires that their memory is unchanged. This was read, and no forgery was put to that circuit |
+| Is the data bound? | Only hashes of the domain 0 are ever published, and nodes have the domain 1. So no subtree passes for a leaf, and the root fixes the tree's shape |
+| Both states? | The first comes from storage. The last is in the claim's id, and again in the output |
+| Once, and in order? | The number is in the claim and only rises, so a batch that changes no state cannot be repeated either. A gap in the numbers skips no block, since the states must chain |
+| Do two inputs name one field element? | Each byte of the output has its own word. A key's digits are checked, and eight of them are under 2^248. Every word of the proof is below the order, and its length is fixed |
+| Can a failed precompile pass? | Each call's status is and-ed into the result, and so is the pairing's answer. Running out of gas reverts |
+| Can test parameters get in unnamed? | OpenVM's reader panics at a missing file, and writes none. Its one seeded setup is used for the generator alone |
+| **Other parameters that anybody can forge for?** | **Yes.** A ceremony starts from the secret 1, and publishes that file too. It passed our check, so its verifier would have had no guard. The secrets 0 and 1 are now refused |
+
+Left as they are: the constructor takes any verifier and any keys, so a user must compare them, as the rollup's page says. The sequencer can end its own chain with the greatest number, as it can by stopping.

@@ -73,8 +73,11 @@ fn secret_in_g2(path: &Path, k: u32) -> Result<[u8; G2_BYTES]> {
     ensure!(length == expected, "it has {length} bytes, and Halo2's raw format has {expected}");
     file.read_exact_at(&mut size, 0)?;
     file.read_exact_at(&mut point, length - G2_BYTES as u64)?;
-    let is_valid = size == k.to_le_bytes() && G2Affine::from_raw_bytes(&point).is_some();
-    ensure!(is_valid, "it is not in Halo2's raw format");
+    let secret = G2Affine::from_raw_bytes(&point).filter(|_| size == k.to_le_bytes());
+    let secret = secret.context("it is not in Halo2's raw format")?;
+    // A ceremony starts from the secret 1, and publishes that file too.
+    let is_trivial = [G2Affine::default(), G2Affine::generator()].contains(&secret);
+    ensure!(!is_trivial, "its secret is 0 or 1, so nobody has contributed to it");
     Ok(point)
 }
 
@@ -157,5 +160,21 @@ mod tests {
         let setup = ParamsKZG::<Bn256>::setup(13, ChaCha20Rng::from_seed([0; 32]));
         setup.write(&mut theirs).expect("it fits in memory");
         assert!(ours == theirs);
+    }
+
+    #[test]
+    fn a_file_without_a_contribution_is_refused() {
+        let path = std::env::temp_dir().join(format!("coppice-srs-{}", std::process::id()));
+        let open = |secret: u64| {
+            let mut bytes = Vec::new();
+            write(&mut bytes, 12).expect("it fits in memory");
+            bytes.truncate(bytes.len() - G2_BYTES);
+            bytes.extend((G2Affine::generator() * Fr::from(secret)).to_affine().to_raw_bytes());
+            fs::write(&path, bytes).expect("the folder takes it");
+            secret_in_g2(&path, 12).map_err(|error| error.to_string()).err()
+        };
+        let refusal = Some("its secret is 0 or 1, so nobody has contributed to it".to_owned());
+        assert_eq!([0, 1, 2].map(open), [refusal.clone(), refusal, None]);
+        fs::remove_file(&path).expect("it was written");
     }
 }
