@@ -1,7 +1,8 @@
 //! What all uploads of one client share: how many bytes may be on their way, and whose turn it is.
 //!
 //! A coordinator drops an upload that is too slow, so a rollup keeps only a *window* of bytes on their way.
-//! It is what the line has been seen to carry in [`QUEUE`], however many witnesses that is.
+//! It is what the line has been seen to carry in [`QUEUE`], however many witnesses that is. A wait inside
+//! the network is no wait on the line, and narrows the window only once an upload takes [`LONGEST_UPLOAD`] in all.
 //!
 //! A rollup's batches become final in order. So on a full line, a batch's witnesses are sent only
 //! while no earlier batch of that rollup has any left to send. Other rollups never wait.
@@ -15,9 +16,13 @@ use tokio::time::Instant;
 
 /// How long an upload may take on a full line. A coordinator waits 10 s for any upload, however slow.
 pub(crate) const QUEUE: Duration = Duration::from_secs(3);
-/// A gateway with no worker has room for 256 MiB of one account's, and a busy client uses two. An upload
-/// takes about six round trips, so at 150 ms this carries nearly 600 MB a second.
-const WIDEST_BYTES: u64 = 512 << 20;
+/// How long an upload may take with its wait in a busy network. After 8 s a copy would go to another coordinator.
+const LONGEST_UPLOAD: Duration = Duration::from_secs(6);
+/// A worker has room for 1 GiB of uploads. Each takes about six round trips, so at 150 ms this carries nearly
+/// 900 MB a second, and a third of that if each takes 2.7 s.
+const WIDEST_BYTES: u64 = 768 << 20;
+/// A gateway with no worker has room for 256 MiB of one account's, and a busy client uses two.
+const WIDEST_WITHOUT_WORKERS_BYTES: u64 = 512 << 20;
 /// What the shortest upload counts as, which bounds the number of calls as well.
 const LEAST_BYTES: u64 = 256 << 10;
 /// The most by which the window is multiplied while one window's uploads end.
@@ -93,7 +98,7 @@ impl<'a> Place<'a> {
         line.0.send_if_modified(|state| {
             let sent = state.on_their_way.entry(batch.rollup).or_default();
             *sent += bytes;
-            ceiling = (*sent * FASTEST_GROWTH as u64).min(WIDEST_BYTES);
+            ceiling = *sent * FASTEST_GROWTH as u64;
             false
         });
         Room { line, rollup: batch.rollup, bytes, taken_at: Instant::now(), ceiling }
@@ -101,12 +106,20 @@ impl<'a> Place<'a> {
 }
 
 impl Room<'_> {
-    /// Its upload is stored. It is replaced by as many bytes as would have taken [`QUEUE`] at its pace.
-    pub(crate) fn note_stored(self) {
-        let growth = QUEUE.div_duration_f64(self.taken_at.elapsed()).min(FASTEST_GROWTH);
+    /// Its upload is stored, and a worker may have said for how long it `held` all the bytes. They are replaced
+    /// by as many as would have taken [`QUEUE`] on the line, or [`LONGEST_UPLOAD`] in all, at their pace.
+    pub(crate) fn note_stored(self, held: Option<Duration>) {
+        let took = self.taken_at.elapsed();
+        let on_the_line = took.saturating_sub(held.unwrap_or_default());
+        let growth = QUEUE
+            .div_duration_f64(on_the_line)
+            .min(LONGEST_UPLOAD.div_duration_f64(took))
+            .min(FASTEST_GROWTH);
+        let widest = if held.is_some() { WIDEST_BYTES } else { WIDEST_WITHOUT_WORKERS_BYTES };
         self.line.0.send_modify(|State { window, .. }| {
             let grown = window.saturating_sub(self.bytes) + (self.bytes as f64 * growth) as u64;
-            *window = grown.min(self.ceiling.max(*window));
+            tracing::debug!(rollup = %self.rollup, window, ?took, ?held, "stored a witness");
+            *window = grown.min(self.ceiling.min(widest).max(*window));
         });
     }
 }
@@ -142,6 +155,16 @@ mod tests {
     /// Sends so many witnesses of this `size` down a line of so many bytes a second. Gives the seconds for
     /// all of them, and for the slowest.
     async fn send(line: &UploadLine, count: usize, size: u64, rate: f64) -> (f64, f64) {
+        send_held(line, (count, size), rate, None).await
+    }
+
+    /// The same, if a worker says that it has `held` each for so long.
+    async fn send_held(
+        line: &UploadLine,
+        (count, size): (usize, u64),
+        rate: f64,
+        held: Option<Duration>,
+    ) -> (f64, f64) {
         let place = line.join(BatchId::new("giant".parse().unwrap(), Sequence(0)));
         let (began, mut free_at, mut slowest) = (Instant::now(), Instant::now(), 0.0_f64);
         let (mut unsent, mut running) = (count, FuturesUnordered::new());
@@ -153,9 +176,9 @@ mod tests {
                     unsent -= 1;
                     free_at = free_at.max(Instant::now()) + Duration::from_secs_f64(size as f64 / rate);
                     running.push(async move {
-                        sleep_until(free_at + LATENCY).await;
+                        sleep_until(free_at + LATENCY + held.unwrap_or_default()).await;
                         let took = room.taken_at.elapsed().as_secs_f64();
-                        room.note_stored();
+                        room.note_stored(held);
                         took
                     });
                 }
@@ -169,6 +192,18 @@ mod tests {
         for (size, a_second) in [(1_000_000, 400), (50_000, 1_500), (16_000_000, 25)] {
             let (seconds, _) = send(&UploadLine::default(), a_second * 60, size, 5e8).await;
             assert!(seconds < 60.0, "a minute's witnesses of {size} bytes took {seconds} s");
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_wait_inside_the_network_does_not_close_the_window_or_overfill_a_thin_line() {
+        for (held, a_second) in [(1, 400), (2, 250), (4, 100)] {
+            let held = Some(Duration::from_secs(held));
+            let (seconds, _) =
+                send_held(&UploadLine::default(), (a_second * 600, 1_000_000), 1e9, held).await;
+            assert!(seconds < 600.0, "{a_second} a second took {seconds} s, if {held:?}");
+            let (_, slowest) = send_held(&UploadLine::default(), (400, 1_000_000), 2e6, held).await;
+            assert!(slowest < 10.0, "{slowest} s for one, if {held:?}");
         }
     }
 

@@ -203,7 +203,7 @@ impl Signer {
         let request = self.sign(upload).await?;
         match self.client().upload_blob((upload, &request), &bytes, pace).await {
             Err(Error::Api(refusal)) => Err(Error::Unsettled(refusal)),
-            answer => answer.map(|_| room.note_stored()).map(|()| upload.blob),
+            answer => answer.map(|(_, held)| room.note_stored(held)).map(|()| upload.blob),
         }
     }
 }

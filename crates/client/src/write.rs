@@ -4,11 +4,12 @@
 
 use std::iter;
 use std::task::Poll;
+use std::time::Duration;
 
 use bytes::Bytes;
 use coppice_market::{AccountView, Receipt, Upload, UploadTarget, is_long};
 use coppice_protocol::{
-    AccountQuery, ApiError, BatchPiece, Draft, ProofUpload, SignedRequest, Wire, proto,
+    AccountQuery, ApiError, BatchPiece, Draft, ProofUpload, SignedRequest, Wire, held_header, proto,
 };
 use futures::{Stream, StreamExt, stream};
 
@@ -50,27 +51,34 @@ impl Client {
     }
 
     /// Sends a signed `upload` with its bytes. A long witness goes to a worker, if one is in reach.
+    /// That worker also says for how long it has [held](held_header) them.
     pub(crate) async fn upload_blob(
         &self,
         (upload, request): (Upload, &SignedRequest),
         data: &Bytes,
         pace: Pace,
-    ) -> Result<Receipt, Error> {
+    ) -> Result<(Receipt, Option<Duration>), Error> {
         let is_placed = matches!(upload.target, UploadTarget::Witness(_)) && is_long(upload.blob);
         let transport = &self.transport;
         let send = |index, stub: Stub, progress| async move {
             let road =
                 if is_placed { transport.upload_stub(index, upload.blob.size).await } else { None };
-            let (by_worker, _load) = road.unzip();
+            let (by_worker, passage) = road.unzip();
             let pieces = pieces(request.clone(), data.clone(), progress);
-            decode(by_worker.unwrap_or(stub).upload_blob(pieces).await?.into_inner())
+            let answer =
+                by_worker.unwrap_or(stub).upload_blob(pieces).await.map_err(ApiError::from);
+            if answer.as_ref().is_err_and(|error| error.retryable) {
+                passage.inspect(|passage| passage.fail());
+            }
+            let (headers, receipt, _) = answer?.into_parts();
+            Ok((decode(receipt)?, held_header::read(&headers)))
         };
         let haste = match pace {
             Pace::Hurried => Haste::Usual,
             Pace::Usual => Haste::Leisurely(QUEUE),
             Pace::Alone => return transport.alone(data.len(), send).await,
         };
-        transport.hedge_with(haste, data.len(), send).await.map(|(_, receipt)| receipt)
+        transport.hedge_with(haste, data.len(), send).await.map(|(_, answer)| answer)
     }
 
     /// Sends a signed submission, with the data that it names.

@@ -6,6 +6,7 @@
 //! A failure of the worker's own names no era, which tells the client to use the coordinator's port.
 
 use std::sync::{Arc, OnceLock};
+use std::time::Duration;
 
 use async_trait::async_trait;
 use axum::Router;
@@ -20,7 +21,7 @@ use coppice_protocol::proto::worker_server::{self, WorkerServer};
 use coppice_protocol::tcp::BALLAST_BYTES;
 use coppice_protocol::{
     ApiError, JobInputs, MAX_ENCLOSED_BYTES, PULSE, ProofUpload, PushedInputs, SignedRequest, Wire,
-    era_header, proto, release,
+    era_header, held_header, proto, release,
 };
 use coppice_telemetry::Monitored;
 use futures::future::try_join_all;
@@ -28,7 +29,7 @@ use futures::stream::{self, BoxStream};
 use futures::{Stream, StreamExt, TryStreamExt};
 use hyper::body::Incoming;
 use tokio::sync::Semaphore;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 use tonic::body::Body;
 use tonic::{Request, Response, Status, Streaming};
 use tower::ServiceExt;
@@ -194,8 +195,11 @@ impl Call {
         check_open(&self.process, visitor)
     }
 
-    /// Reads the chunks of a program or a witness, if the market awaits them.
-    async fn take_blob(&self, pieces: Streaming<proto::BatchPiece>) -> Result<Receipt, ApiError> {
+    /// Reads the chunks of a program or a witness, if the market awaits them. Says for how long it has had them all.
+    async fn take_blob(
+        &self,
+        pieces: Streaming<proto::BatchPiece>,
+    ) -> Result<(Receipt, Duration), ApiError> {
         let (visitor, (request, chunks)) = (&self.outbox.visitor, open_upload(pieces).await?);
         check_length(&request)?;
         self.process.readiness().map_err(ApiError::unavailable)?;
@@ -206,13 +210,16 @@ impl Call {
             Ok(Screening::Awaited(blob, account, farm)) => {
                 visitor.promote(account, Role::Operator, || farm);
                 let bytes = read_chunks(chunks, blob).await?;
+                let came_at = Instant::now();
                 let receipt = self.upload(request, bytes, ApiError::busy).await?;
                 visitor.credit(REFUSAL_COST);
                 self.process.blob_uploads.inc();
-                Ok(receipt)
+                Ok((receipt, came_at.elapsed()))
             }
             // Anybody can repeat an upload that was applied, so that earns no credit.
-            Ok(Screening::Answered(receipt)) => Ok(receipt).inspect(|_| _ = self.era.set(era)),
+            Ok(Screening::Answered(receipt)) => {
+                Ok((receipt, Duration::ZERO)).inspect(|_| _ = self.era.set(era))
+            }
             Err(refusal) => self.conclude(era, 0, Err(refusal)),
         }
     }
@@ -310,7 +317,10 @@ impl worker_server::Worker for Call {
         &self,
         pieces: Request<Streaming<proto::BatchPiece>>,
     ) -> Result<Response<proto::Receipt>, Status> {
-        Ok(Response::new(self.take_blob(pieces.into_inner()).await?.to_wire()))
+        let (receipt, held) = self.take_blob(pieces.into_inner()).await?;
+        let mut answer = Response::new(receipt.to_wire());
+        held_header::write(answer.metadata_mut(), held);
+        Ok(answer)
     }
 
     async fn watch_inputs(

@@ -1,7 +1,7 @@
 //! An operator's connections to workers, which take its witnesses past their coordinators.
 //!
 //! A coordinator's status lists its workers. Those that say that they are ready get a road, and uploads
-//! take the roads in turn. With no road, an upload goes to the coordinator's own port.
+//! are [shared](balance) among the roads by their pace. With no road, an upload goes to the coordinator's own port.
 //!
 //! A connection carries only a socket's buffer in each round trip. So more roads are opened as more bytes are on their way.
 
@@ -11,6 +11,7 @@ use std::time::Duration;
 
 use coppice_proof::Address;
 use coppice_protocol::MAX_RESPONSE_BYTES;
+use coppice_protocol::balance::{self, Load, Transfer};
 use futures::FutureExt;
 use futures::future::join_all;
 use parking_lot::Mutex;
@@ -41,7 +42,7 @@ pub(super) type UploadRoads = Mutex<BTreeMap<Index, Junction>>;
 /// The roads to one coordinator's workers.
 #[derive(Default)]
 pub(super) struct Junction {
-    roads: Vec<(Place, Arc<Road>)>,
+    roads: Vec<((Place, Arc<Road>), Load)>,
     /// The bytes of the uploads that are on the roads, unanswered.
     load: u64,
     /// For how many roads the latest survey was made.
@@ -55,22 +56,31 @@ pub(super) struct Junction {
 impl Junction {
     /// Closes the roads that lead to none of these `workers`, and says where to open new ones. Each worker gets at least one.
     fn lacking_roads(&mut self, workers: &[Place]) -> Vec<Place> {
-        self.roads.retain(|(place, _)| workers.contains(place));
+        self.roads.retain(|((place, _), _)| workers.contains(place));
         let each = self.wanted.div_ceil(workers.len().max(1)).min(MOST_ROADS_PER_WORKER);
-        let open = |worker: &Place| self.roads.iter().filter(|(it, _)| it == worker).count();
+        let open = |worker: &Place| self.roads.iter().filter(|((it, _), _)| it == worker).count();
         let rounds = (0..each).flat_map(|nth| workers.iter().filter(move |it| open(it) <= nth));
         rounds.take(MOST_ROADS.saturating_sub(self.roads.len())).cloned().collect()
     }
 }
 
 /// Counts an upload among its junction's load, until it is dropped.
-pub(crate) struct Load {
+pub(crate) struct Passage {
     transport: Arc<Transport>,
     index: Index,
     bytes: u64,
+    /// Set once it has its road.
+    transfer: Option<Transfer>,
 }
 
-impl Drop for Load {
+impl Passage {
+    /// Notes that its worker could not take it.
+    pub(crate) fn fail(&self) {
+        self.transfer.iter().for_each(Transfer::fail);
+    }
+}
+
+impl Drop for Passage {
     fn drop(&mut self) {
         self.transport.with_junction(self.index, |junction| junction.load -= self.bytes);
     }
@@ -82,8 +92,8 @@ impl Transport {
         self: &Arc<Self>,
         index: Index,
         bytes: u64,
-    ) -> Option<(Stub, Load)> {
-        let load = Load { transport: self.clone(), index, bytes };
+    ) -> Option<(Stub, Passage)> {
+        let mut passage = Passage { transport: self.clone(), index, bytes, transfer: None };
         let (is_known, surveyed_at) = self.with_junction(index, |junction| {
             junction.load += bytes;
             let needed = (junction.load / BYTES_PER_ROAD) as usize;
@@ -99,13 +109,13 @@ impl Transport {
         });
         _ = timeout_at(surveyed_at + FIRST_SURVEY_PATIENCE, is_known.wait()).await;
         let road = self.with_junction(index, |Junction { roads, .. }| {
-            roads.retain(|(_, road)| road.failed.notified().now_or_never().is_none());
-            let next = roads.first()?.1.clone();
-            roads.rotate_left(1);
-            Some(next)
+            roads.retain(|((_, road), _)| road.failed.notified().now_or_never().is_none());
+            let ((_, road), transfer) = balance::choose(roads, bytes)?;
+            passage.transfer = Some(transfer);
+            Some(road.clone())
         })?;
         let channel = self.channel(index).uploading_by(road);
-        Some((Stub::new(channel).max_decoding_message_size(MAX_RESPONSE_BYTES), load))
+        Some((Stub::new(channel).max_decoding_message_size(MAX_RESPONSE_BYTES), passage))
     }
 
     fn with_junction<T>(&self, index: Index, act: impl FnOnce(&mut Junction) -> T) -> T {
@@ -128,7 +138,7 @@ impl Transport {
         let probe = channel.clone().oneshot(Request::get("/readyz").body(Body::empty()).ok()?);
         waits::within(STATUS_TIMEOUT, probe).await?.ok().filter(|it| it.status().is_success())?;
         self.with_junction(index, |junction| {
-            junction.roads.push((place, Road::new(channel)));
+            junction.roads.push(((place, Road::new(channel)), Load::default()));
             junction.is_known.set(()).ok()
         })
     }

@@ -56,7 +56,7 @@ pub use self::{
     history::{Chapter, Link, SlashRecord},
     peers::Peers,
     repair::{Health, Needs, Upkeep},
-    workers::{Attachment, Directory, WorkerHandle, Workers},
+    workers::{Attachment, Booking, Directory, WorkerHandle, Workers},
 };
 use crate::machine::disk::{Disk, DiskFailure};
 pub(crate) use coppice_market::is_long;

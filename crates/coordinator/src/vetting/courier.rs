@@ -11,6 +11,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use coppice_proof::Address;
+use coppice_protocol::balance::Transfer;
 use coppice_protocol::codec;
 use coppice_worker::{Source, until_sent};
 use futures::FutureExt;
@@ -25,7 +26,7 @@ use super::widening::time_for_bytes;
 use super::{Case, Gatherer, Report, has_majority_copies};
 use crate::machine::Lane;
 use crate::peers::Topic;
-use crate::storage::is_long;
+use crate::storage::{Booking, is_long};
 
 /// The most that may be on its way to one peer from one queue, or wait there for its report.
 const CAPACITY_BYTES: u64 = 128 << 20;
@@ -167,12 +168,13 @@ impl Courier {
         is_set_aside: bool,
     ) -> Option<(Bytes, Option<Duration>)> {
         let cases = || group.cases.iter();
-        let targets = cases()
-            .zip(&group.has_spread)
-            .map(|(case, was)| self.target(case, *was || is_set_aside));
-        let targets = Vec::from_iter(targets);
-        let pushes = cases().zip(&targets).filter_map(|(it, to)| Some(self.push(it, to.clone()?)));
-        let pushes = Vec::from_iter(pushes);
+        let whole = self.book_whole(group).await;
+        let (mut targets, mut pushes) = (Vec::new(), Vec::new());
+        for (case, had_spread) in cases().zip(&group.has_spread) {
+            let target = self.target(case, *had_spread || is_set_aside, whole.as_ref()).await;
+            targets.push(target.as_ref().map(|(to, _)| to.clone()));
+            pushes.extend(target.map(|(to, transfer)| self.push(case, to, transfer)));
+        }
         let due_at = Instant::now() + LONGEST_ROUND_TRIP + time_for_bytes(group.bytes());
         let overdue = || targets.iter().any(Option::is_some).then(|| due_at.elapsed());
         let mut call = self.call(self.gatherer.pack(group, &targets)).boxed();
@@ -188,29 +190,47 @@ impl Courier {
         };
         let waited = waits.iter().copied().fold(overdue(), Option::max);
         if waits.contains(&None) {
+            whole.iter().for_each(|it| it.transfer.fail());
             // The peer would wait for bytes that are not coming.
             call = self.call(self.gatherer.pack(group, &[])).boxed();
         }
         Some((call.await?, waited))
     }
 
+    /// The one worker that gets all of a group of loose witnesses, so that a slow worker holds up only its own groups.
+    /// Any other group is spread, since several connections carry it sooner.
+    async fn book_whole(&self, group: &Group) -> Option<Booking> {
+        let lane = self.grouping.push_lane;
+        (lane == coppice_worker::Lane::Bulk && group.is_placed()).then_some(())?;
+        self.gatherer.workers.directory.book(self.peer, lane, group.bytes()).await
+    }
+
     /// The worker to which a case's bytes are pushed, unless they are short or have gone round by another
     /// way. Clients send copies elsewhere during a wait, and a link that carried all would never catch up.
-    fn target(&self, case: &Case, had_spread: bool) -> Option<Source> {
+    async fn target(
+        &self,
+        case: &Case,
+        had_spread: bool,
+        whole: Option<&Booking>,
+    ) -> Option<(Source, Option<Transfer>)> {
         let Gatherer { replica, workers, .. } = &*self.gatherer;
         // This node's own examination may be one of the groups that have brought the bytes.
         let has_spread = || replica.holdings.lock().has_spread(&case.request, 1);
         if had_spread || !is_long(case.body.blob()) || has_spread() {
             None
+        } else if let Some(whole) = whole {
+            Some((whole.to.clone(), None))
         } else if has_majority_copies(&case.request) {
-            workers.directory.next(self.peer)
+            let (lane, bytes) = (self.grouping.push_lane, case.body.blob().size);
+            let booking = workers.directory.book(self.peer, lane, bytes).await?;
+            Some((booking.to, Some(booking.transfer)))
         } else {
-            workers.directory.find(self.peer, None)
+            Some((workers.directory.find(self.peer, None)?, None))
         }
     }
 
     /// Says how long the push waited, if it arrived. The log's acceptance of a placed blob ends its push.
-    async fn push(&self, case: &Case, to: Source) -> Option<Duration> {
+    async fn push(&self, case: &Case, to: Source, transfer: Option<Transfer>) -> Option<Duration> {
         let Gatherer { replica, workers, strain, .. } = &*self.gatherer;
         let (from, blob) = (case.worker(workers), case.body.blob());
         let push = from.worker.push(blob, to, self.grouping.push_lane);
@@ -221,6 +241,7 @@ impl Courier {
         } else {
             push.await
         };
+        transfer.filter(|_| pushed.is_err()).inspect(Transfer::fail);
         timer.filter(|_| pushed.is_ok()).into_iter().for_each(|timer| timer.arrived());
         pushed.ok().map(Duration::from)
     }

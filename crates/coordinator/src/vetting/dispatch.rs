@@ -7,6 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use coppice_market::Market;
 use coppice_proof::Address;
+use coppice_protocol::log::Request;
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, sleep_until, timeout};
 use tokio_util::sync::{CancellationToken, DropGuard};
@@ -39,13 +40,13 @@ struct Dispatch {
 }
 
 impl Gatherer {
-    /// Empties a `queue` for ever, by the rules of this `grouping`.
+    /// Empties a `queue` until it is closed, by the rules of this `grouping`.
     pub(super) async fn form_groups(
         self: Arc<Self>,
         mut queue: mpsc::Receiver<Waiting>,
         grouping: Grouping,
     ) {
-        let Grouping { most_cases, most_bytes, spacing, .. } = grouping;
+        let Grouping { most_cases, most_bytes, spacing, slack, .. } = grouping;
         let (mut couriers, mut rota) = (Couriers::new(self.clone(), grouping), Rota::default());
         let mut left_over = None;
         while let Some(first) =
@@ -66,7 +67,7 @@ impl Gatherer {
             }
             let (group, parts) = self.form(&waiting, &mut rota);
             let widening =
-                Widening::new(size, rota.usual_time(), self.time_to_widen(&waiting).await);
+                Widening::new(size, slack, rota.usual_time(), self.time_to_widen(&waiting).await);
             let couriers = couriers.to(&self.replica.colleagues());
             let reports = self.send_out(group, couriers, parts, widening.token.clone());
             let ((quorate, has_quorum), has_room) =
@@ -87,8 +88,9 @@ impl Gatherer {
     fn form(&self, waiting: &[Waiting], rota: &mut Rota) -> (Group, BTreeMap<Address, Part>) {
         let is_placed = has_majority_copies(&waiting[0].case.request);
         let mut preferred = waiting[0].holders.clone();
-        // A gateway on duty saves a transfer. But a busy gateway cannot do every costly check itself.
-        if is_placed && preferred.is_empty() && !self.workers.are_pressed() {
+        // A gateway on duty saves a transfer. But a busy gateway cannot do every costly check itself. A witness needs none.
+        let is_checked = !matches!(waiting[0].case.request, Request::Upload(_));
+        if is_placed && preferred.is_empty() && !(is_checked && self.workers.are_pressed()) {
             preferred.push(self.replica.own);
         }
         let parts = rota.assign(&self.replica.membership.lock().quorum(), &preferred);

@@ -22,6 +22,8 @@ pub(super) struct Grouping {
     /// The next group sets out once a majority has reported on the last, or after this long. Whatever
     /// arrives meanwhile shares its signatures and syncs, so groups grow with the load.
     pub(super) spacing: Duration,
+    /// How much longer than usual the members on duty may take, before the group is [widened](super::widening).
+    pub(super) slack: Duration,
 }
 
 impl Grouping {
@@ -31,6 +33,7 @@ impl Grouping {
         most_cases: MAX_GROUP,
         most_bytes: 2 << 20,
         spacing: Duration::from_millis(25),
+        slack: Duration::from_millis(150),
     };
 
     /// A batch's finding lists its every leaf, so only a few go in one report.
@@ -41,11 +44,13 @@ impl Grouping {
         ..Grouping::PROOFS
     };
 
-    /// For programs, and for the witnesses of batches that are not tight.
+    /// For programs, and for the witnesses of batches that are not tight. No lease waits for them, and to widen a
+    /// group doubles its copies just when the workers are busiest.
     pub(super) const UPLOADS: Grouping = Grouping {
         most_cases: MAX_GROUP,
         most_bytes: 16 << 20,
-        spacing: Duration::from_millis(100),
+        spacing: Duration::from_millis(200),
+        slack: Duration::from_secs(2),
         ..Grouping::BATCHES
     };
 

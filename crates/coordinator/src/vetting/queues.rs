@@ -2,7 +2,8 @@
 //!
 //! Batches have a queue of their own, so that no proof waits for one. So do long proofs, which go to
 //! fewer coordinators. Each backend has all three again, so that one which hangs holds up no other
-//! system's cases. Programs and witnesses share one more, and the witnesses of tight batches have the last.
+//! system's cases. Programs and witnesses have one for each worker that they come to, so that a slow worker holds up
+//! only its own, and its clients see that. The witnesses of tight batches have the last.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -30,7 +31,8 @@ pub(crate) struct Queues {
     replica: Arc<Replica>,
     pub(super) examiner: Arc<Examiner>,
     built_in: Arc<Lines>,
-    uploads: mpsc::Sender<Waiting>,
+    /// By the [number](crate::storage::WorkerHandle::number) of the worker that has the bytes.
+    uploads: parking_lot::Mutex<BTreeMap<Option<u64>, mpsc::Sender<Waiting>>>,
     tight_witnesses: mpsc::Sender<Waiting>,
     /// Each is made when first needed, since an amendment may add a backend.
     backends: parking_lot::Mutex<BTreeMap<SystemName, Arc<Lines>>>,
@@ -65,7 +67,7 @@ impl Queues {
             replica: gatherer.replica.clone(),
             examiner: gatherer.examiner.clone(),
             built_in: lines(&gatherer),
-            uploads: queue(&gatherer, Grouping::UPLOADS),
+            uploads: Default::default(),
             tight_witnesses: queue(&gatherer, Grouping::TIGHT_WITNESSES),
             backends: Default::default(),
             gatherer,
@@ -103,7 +105,7 @@ impl Queues {
         let queue = match &case.request {
             Request::Submit(_) => batches,
             Request::Upload(_) if is_tight => &self.tight_witnesses,
-            Request::Upload(_) => &self.uploads,
+            Request::Upload(_) => &self.uploads_for(&case),
             long if has_majority_copies(long) => long_proofs,
             _ => proofs,
         };
@@ -141,6 +143,14 @@ impl Queues {
             sleep(COMMIT_PATIENCE).await;
         }
         true
+    }
+
+    /// A queue ends once its worker has gone, and it is empty.
+    fn uploads_for(&self, case: &Case) -> mpsc::Sender<Waiting> {
+        let (workers, mut queues) = (&self.gatherer.workers, self.uploads.lock());
+        queues.retain(|number, _| number.is_none_or(|number| workers.is_attached(number)));
+        let new = || queue(&self.gatherer, Grouping::UPLOADS);
+        queues.entry(case.worker(workers).number()).or_insert_with(new).clone()
     }
 
     async fn lines_for(&self, request: &Request) -> Arc<Lines> {

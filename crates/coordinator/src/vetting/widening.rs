@@ -30,8 +30,7 @@ use crate::replica::CheckState;
 
 /// A proof that is undecided this close to its lease's expiry is offered to every member.
 const LAST_CALL: Span = Span::seconds(5);
-/// How long the members on duty are waited for: when all is quick, and at the most.
-const LEAST_PATIENCE: Duration = Duration::from_millis(150);
+/// How long the members on duty are waited for, at the most.
 const MOST_PATIENCE: Duration = Duration::from_secs(10);
 /// What a majority is taken to need until one has reported, which keeps the first wait under 250 ms.
 const FIRST_USUAL: Duration = Duration::from_millis(20);
@@ -70,13 +69,19 @@ pub(super) struct Widening {
     sent_at: Instant,
     /// How long a majority has lately taken to report.
     usual: Duration,
-    for_bytes: Duration,
+    /// What is allowed on top of that, for the group's kind and for its bytes.
+    slack: Duration,
     /// How long after `sent_at` the group is widened.
     after: Duration,
 }
 
 impl Widening {
-    pub(super) fn new(bytes: u64, usual: Duration, at_the_latest: Duration) -> Widening {
+    pub(super) fn new(
+        bytes: u64,
+        slack: Duration,
+        usual: Duration,
+        at_the_latest: Duration,
+    ) -> Widening {
         let for_bytes = time_for_bytes(bytes);
         let (after, token) =
             (at_the_latest.min(MOST_PATIENCE + for_bytes), CancellationToken::new());
@@ -84,14 +89,14 @@ impl Widening {
             token.cancel();
         }
         let usual = if usual.is_zero() { FIRST_USUAL } else { usual };
-        Widening { token, sent_at: Instant::now(), usual, for_bytes, after }
+        Widening { token, sent_at: Instant::now(), usual, slack: slack + for_bytes, after }
     }
 
     /// To widen whenever members are slow would add to the work just when there is too much of it.
     /// So the wait goes by the first member to report, and by how long a majority usually takes.
     pub(super) fn note_report(&mut self) {
         let expected = self.sent_at.elapsed().max(self.usual);
-        self.after = self.after.min(LEAST_PATIENCE + self.for_bytes + 3 * expected);
+        self.after = self.after.min(self.slack + 3 * expected);
     }
 
     /// Waits for `work`, and widens the group if its time comes meanwhile.

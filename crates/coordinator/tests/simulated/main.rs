@@ -78,6 +78,7 @@ mod standby;
 mod stops;
 mod terms;
 mod ticks;
+mod uneven_workers;
 mod unread_answers;
 mod vetting;
 mod worker_host;

@@ -19,7 +19,7 @@ use tokio::time::sleep;
 
 use crate::full_lines::ThinLines;
 use crate::stage::PROOF_BYTES;
-use crate::worker_host::{WorkerLinks, WorkerPlug};
+use crate::worker_host::{SlowWorkers, WorkerLinks, WorkerPlug};
 
 pub(crate) const ONE_WAY: Duration = Duration::from_millis(2);
 /// The topic of pushed digests, and of subscriptions to them.
@@ -101,6 +101,7 @@ pub(crate) struct Links {
     /// Once set, all that sound nodes say to each other shares these.
     pub(crate) thin_lines: OnceLock<ThinLines>,
     pub(crate) workers: WorkerLinks,
+    pub(crate) slow_workers: SlowWorkers,
 }
 
 impl Links {
@@ -178,7 +179,11 @@ impl Network for Plug {
     }
 
     fn transport(&self) -> Option<Arc<dyn Transport>> {
-        Some(Arc::new(WorkerPlug { links: self.links.clone(), coordinator: self.owner }))
+        Some(Arc::new(WorkerPlug {
+            links: self.links.clone(),
+            coordinator: self.owner,
+            name: None,
+        }))
     }
 }
 

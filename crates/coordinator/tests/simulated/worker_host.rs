@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
@@ -19,6 +20,12 @@ use tokio::time::sleep;
 
 use crate::network::{Links, ONE_WAY};
 use crate::stage::Stage;
+
+/// Each push in the bulk lane, from or to one of these workers, takes its turn on that worker's line.
+pub(crate) type SlowWorkers = Mutex<BTreeMap<(Address, MachineName), Arc<tokio::sync::Mutex<()>>>>;
+
+/// How long a push keeps a slow worker's line busy.
+pub(crate) const SLOW_PUSH: Duration = Duration::from_millis(200);
 
 /// The remote workers that are running, by their coordinator and name.
 pub(crate) type WorkerLinks = Mutex<BTreeMap<(Address, MachineName), Arc<LocalWorker>>>;
@@ -56,7 +63,11 @@ impl Stage {
             disk: disk.open().segments,
             checkers: Arc::new(Checkers::new(systems, core, &Default::default())),
             hash_pool: ThreadPool::inline(),
-            transport: Arc::new(WorkerPlug { links: links.clone(), coordinator }),
+            transport: Arc::new(WorkerPlug {
+                links: links.clone(),
+                coordinator,
+                name: name.parse().ok(),
+            }),
         };
         let id = (coordinator, parts.name);
         let (worker, upkeep) = LocalWorker::open(parts).await.unwrap();
@@ -82,6 +93,10 @@ impl Stage {
 }
 
 impl WorkerHost {
+    pub(crate) fn slow_down(&self) {
+        self.links.slow_workers.lock().insert(self.id, Arc::default());
+    }
+
     /// Whether this worker has synced `blob`.
     pub(crate) fn holds(&self, blob: Blob) -> bool {
         self.worker.blobs.doubtful(&[blob]).is_empty()
@@ -100,6 +115,7 @@ impl Drop for WorkerHost {
 pub(crate) struct WorkerPlug {
     pub(crate) links: Arc<Links>,
     pub(crate) coordinator: Address,
+    pub(crate) name: Option<MachineName>,
 }
 
 impl WorkerPlug {
@@ -114,7 +130,15 @@ impl WorkerPlug {
 
 #[async_trait]
 impl Transport for WorkerPlug {
-    async fn push(&self, to: &Source, bytes: Bytes, _: Lane) -> bool {
+    async fn push(&self, to: &Source, bytes: Bytes, lane: Lane) -> bool {
+        for (coordinator, name) in [(self.coordinator, self.name), (to.coordinator, to.worker)] {
+            let line =
+                name.and_then(|it| self.links.slow_workers.lock().get(&(coordinator, it)).cloned());
+            if let Some(line) = line.filter(|_| lane == Lane::Bulk) {
+                let _turn = line.lock().await;
+                sleep(SLOW_PUSH).await;
+            }
+        }
         let Some(worker) = self.reach(to).await else { return false };
         worker.take_push(self.coordinator, Vec::from(bytes).into()).await;
         sleep(ONE_WAY).await;

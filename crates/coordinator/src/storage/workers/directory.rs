@@ -4,12 +4,15 @@
 
 use std::collections::BTreeMap;
 use std::mem;
+use std::sync::Arc;
 use std::time::Duration;
 
 use coppice_proof::{Address, MachineName};
-use coppice_worker::Source;
+use coppice_protocol::balance::{self, Load, Transfer};
+use coppice_worker::{Lane, Source};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::Instant;
 
 use super::{MAX_WORKERS, WorkerHandle, Workers, is_open};
@@ -18,6 +21,8 @@ use super::{MAX_WORKERS, WorkerHandle, Workers, is_open};
 const FRESH: Duration = Duration::from_secs(3);
 /// A host's name has at most 253 bytes.
 const MAX_ADDRESS_BYTES: usize = 260;
+/// The most that may be on its way to one worker in the bulk lane. That is half of what it keeps for one sender.
+const BULK_BYTES_PER_WORKER: u64 = 128 << 20;
 
 /// One remote worker, as its coordinator announces it.
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -43,14 +48,45 @@ struct Entry {
     peer: String,
     workers: Vec<Listing>,
     heard_at: Option<Instant>,
-    /// Counts the pushes, so that the member's workers take turns.
-    turn: usize,
+    /// The workers to which this coordinator pushes, in each lane.
+    targets: BTreeMap<Lane, Vec<(Target, Load)>>,
+}
+
+/// A worker that takes pushes, and the room that is left for them.
+struct Target {
+    source: Source,
+    room: Arc<Semaphore>,
+}
+
+/// Some bytes on their way to one worker, until this is dropped.
+pub struct Booking {
+    pub(crate) to: Source,
+    pub(crate) transfer: Transfer,
+    _room: Option<OwnedSemaphorePermit>,
 }
 
 impl Entry {
     fn source(&self, coordinator: Address, listing: Option<&Listing>) -> Source {
         let address = listing.map_or(&self.peer, |it| &it.address).clone();
         Source { coordinator, worker: listing.map(|it| it.name), address }
+    }
+
+    /// The open workers, or else the built-in worker. Each keeps its load for as long as it stays among them.
+    fn targets(&mut self, member: Address, lane: Lane) -> &mut [(Target, Load)] {
+        let is_fresh = self.heard_at.is_some_and(|at| at.elapsed() < FRESH);
+        let listings = self.workers.iter().filter(|it| is_fresh && it.is_open);
+        let mut open = Vec::from_iter(listings.map(|it| self.source(member, Some(it))));
+        if open.is_empty() {
+            open.push(self.source(member, None));
+        }
+        let targets = self.targets.entry(lane).or_default();
+        targets.retain(|(it, _)| open.contains(&it.source));
+        open.retain(|source| targets.iter().all(|(it, _)| it.source != *source));
+        let room = || Arc::new(Semaphore::new(BULK_BYTES_PER_WORKER as usize));
+        targets.extend(
+            open.into_iter().map(|source| (Target { source, room: room() }, Load::default())),
+        );
+        targets
     }
 }
 
@@ -92,14 +128,17 @@ impl Directory {
         (listing.is_some() == name.is_some()).then(|| entry.source(member, listing))
     }
 
-    /// The worker of `member` to which the next placed blob goes.
-    pub fn next(&self, member: Address) -> Option<Source> {
-        let mut members = self.0.lock();
-        let entry = members.entries.get_mut(&member)?;
-        entry.turn += 1;
-        let is_fresh = entry.heard_at.is_some_and(|at| at.elapsed() < FRESH);
-        let open = Vec::from_iter(entry.workers.iter().filter(|it| is_fresh && it.is_open));
-        Some(entry.source(member, entry.turn.checked_rem(open.len()).map(|seat| open[seat])))
+    /// Chooses the worker of `member` for so many `bytes` of placed blobs, by [its pace](balance).
+    /// In the bulk lane it waits until that worker has room.
+    pub(crate) async fn book(&self, member: Address, lane: Lane, bytes: u64) -> Option<Booking> {
+        let (to, room, transfer) = {
+            let mut members = self.0.lock();
+            let targets = members.entries.get_mut(&member)?.targets(member, lane);
+            let (Target { source, room }, transfer) = balance::choose(targets, bytes)?;
+            (source.clone(), room.clone(), transfer)
+        };
+        let share = if lane == Lane::Bulk { bytes.min(BULK_BYTES_PER_WORKER) } else { 0 };
+        Some(Booking { to, transfer, _room: room.acquire_many_owned(share as u32).await.ok() })
     }
 }
 

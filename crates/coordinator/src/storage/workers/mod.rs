@@ -32,7 +32,7 @@ use tokio::sync::Notify;
 use tokio::time::timeout;
 
 use self::capacity::Shares;
-pub use self::directory::Directory;
+pub use self::directory::{Booking, Directory};
 pub(crate) use self::roll::Roll;
 pub(crate) use self::status::Referral;
 pub(super) use self::sweep::Memory;
@@ -114,6 +114,11 @@ struct Place {
 }
 
 impl WorkerHandle {
+    /// What tells one attachment of a remote worker from every other.
+    pub(crate) fn number(&self) -> Option<u64> {
+        self.number
+    }
+
     pub(crate) fn is_remote(&self) -> bool {
         self.number.is_some()
     }
@@ -247,6 +252,11 @@ impl Workers {
     fn remote(&self) -> impl Iterator<Item = (WorkerHandle, WorkerStatus)> + use<> {
         let handles = self.state.lock().handles();
         handles.into_iter().map(|handle| (handle.clone(), handle.worker.status()))
+    }
+
+    /// Whether the remote worker with this [number](WorkerHandle::number) is still attached.
+    pub(crate) fn is_attached(&self, number: u64) -> bool {
+        self.state.lock().remote.contains_key(&number)
     }
 
     /// The status of each remote worker.
