@@ -4,10 +4,14 @@
 //! a majority about a draft that is larger than the batch will be. A batch within that *clearance* is signed and
 //! sent at once. Any other takes its own look. The same questions keep the connections open and the members known.
 //!
+//! A rollup's batches go one after another, so their round trips bound its rate. The look for the next one
+//! therefore begins on one coordinator's word, while a majority is confirming the last.
+//!
 //! A clearance is only advice. If it has gone stale, the batch is refused after it was signed, and
 //! ends as any such request does.
 
 use std::convert::Infallible;
+use std::mem;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
@@ -36,6 +40,8 @@ pub(crate) struct Lookahead {
     /// What the next batch is expected to be like.
     expected: watch::Sender<Submission>,
     clearance: Arc<Mutex<Option<Clearance>>>,
+    /// Held during each look.
+    looking: Arc<tokio::sync::Mutex<()>>,
     _task: Arc<RemoteHandle<Infallible>>,
 }
 
@@ -55,18 +61,21 @@ impl Lookahead {
         let first =
             crate::BatchOptions::default().submission(next, unknown_data(0), Default::default());
         let ((expected, mut news), clearance) = (watch::channel(first), Arc::<Mutex<_>>::default());
-        let latest = Arc::clone(&clearance);
+        let looking = Arc::<tokio::sync::Mutex<()>>::default();
+        let (latest, turns) = (Arc::clone(&clearance), Arc::clone(&looking));
         let task = in_background(async move {
             loop {
+                let turn = turns.lock().await;
                 let expected = *news.borrow_and_update();
                 let clearance = clear(&signer, expected).await.ok();
                 *latest.lock() = clearance;
+                drop(turn);
                 if let Ok(Err(_)) = timeout(INTERVAL, news.changed()).await {
                     return std::future::pending().await;
                 }
             }
         });
-        Self { expected, clearance, _task: Arc::new(task) }
+        Self { expected, clearance, looking, _task: Arc::new(task) }
     }
 
     /// Expects the batch after `accepted`, which has brought the rollup to the state `end`.
@@ -74,7 +83,8 @@ impl Lookahead {
         let batch = BatchId { sequence: accepted.batch.sequence.next(), ..accepted.batch };
         let (data, start) =
             (unknown_data(accepted.data.size * GROWTH), accepted.start.and(Some(end)));
-        self.expected.send_replace(Submission { batch, data, rewind: None, start, ..accepted });
+        let successor = Submission { batch, data, rewind: None, start, ..accepted };
+        self.expected.send_if_modified(|expected| mem::replace(expected, successor) != successor);
     }
 
     /// Expects the `next` batch after an abandon.
@@ -88,7 +98,16 @@ impl Lookahead {
     }
 
     /// What was seen at a fresh clearance that covers `submission`. Each is used once.
-    pub(crate) fn take(&self, submission: &Submission, signer: &Signer) -> Option<Seen> {
+    /// A look that is under way is waited for, since it will end before a new one could.
+    pub(crate) async fn take(&self, submission: &Submission, signer: &Signer) -> Option<Seen> {
+        if let Some(seen) = self.take_at_once(submission, signer) {
+            return Some(seen);
+        }
+        drop(timeout(signer.client().transport.slow_vote(), self.looking.lock()).await);
+        self.take_at_once(submission, signer)
+    }
+
+    fn take_at_once(&self, submission: &Submission, signer: &Signer) -> Option<Seen> {
         let is_good = |it: &mut Clearance| {
             it.asked_at.elapsed() < LIFETIME
                 && it.spending == signer.spending.load(Ordering::Relaxed)

@@ -250,10 +250,11 @@ impl Operator {
         let (upload, stage) =
             WitnessUpload::start(signer, (*batch, window <= SHORT_DEADLINE), transactions, witness);
         let head_start =
-            lookahead.take(&submission, signer).map(|seen| HeadStart { seen, stage: &stage });
-        let admission = signer.settle_batch(submission, &data, head_start).await?;
+            lookahead.take(&submission, signer).await.map(|seen| HeadStart { seen, stage: &stage });
+        let look_ahead = |it: &Admission| lookahead.expect_successor(submission, it.end);
+        let admission = signer.settle_batch(submission, &data, head_start, &look_ahead).await?;
         stage.send_replace(Acceptance::Agreed);
-        lookahead.expect_successor(submission, admission.end);
+        look_ahead(&admission);
         self.own.lock().add(*batch, options.tree);
         Ok((admission, upload))
     }

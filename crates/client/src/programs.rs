@@ -68,7 +68,8 @@ impl Signer {
             return Ok(());
         }
         let contents = &BatchContents::default();
-        let payload = Payload { data: program.bytes(), contents, head_start: None };
+        let payload =
+            Payload { data: program.bytes(), contents, head_start: None, when_told: &|_| {} };
         self.settle(upload.into(), Some(payload)).await.map(drop)
     }
 

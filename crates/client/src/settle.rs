@@ -19,7 +19,7 @@ use std::sync::atomic::Ordering;
 
 use bytes::Bytes;
 use coppice_market::{
-    Abandon, AccountView, AmendmentConsent, BatchContents, Consent, LeaseTime, Receipt,
+    Abandon, AccountView, Admission, AmendmentConsent, BatchContents, Consent, LeaseTime, Receipt,
     RefusalCode, Submission,
 };
 use coppice_protocol::{AccountQuery, Action, ApiError, Draft, ErrorCode, SignedRequest, Wire};
@@ -48,6 +48,8 @@ pub(crate) struct Payload<'a> {
     pub(crate) data: &'a Bytes,
     pub(crate) contents: &'a BatchContents,
     pub(crate) head_start: Option<HeadStart<'a>>,
+    /// Hears one coordinator's word that the batch is admitted, before a majority has confirmed it.
+    pub(crate) when_told: &'a (dyn Fn(&Admission) + Sync),
 }
 
 /// What a majority has shown at a look. A signature lasts for a minute from then, and a batch's only
@@ -293,7 +295,7 @@ impl Client {
         &self,
         request: &SignedRequest,
         submission: &Submission,
-        Payload { data, head_start, .. }: Payload<'_>,
+        Payload { data, head_start, when_told, .. }: Payload<'_>,
         is_alone: bool,
     ) -> Result<Receipt, Error> {
         let sent = if is_alone {
@@ -305,6 +307,9 @@ impl Client {
             let is_sent = move || stage.iter().for_each(|stage| stage.send_modify(advance));
             self.submit_and_tell(request, data.clone(), is_sent).await
         };
+        if let Ok(Receipt::Admitted(admission)) = &sent {
+            when_told(admission);
+        }
         match (sent, head_start) {
             (Err(error @ Error::Unreachable { .. }), _) => return Err(error),
             (Ok(_), Some(head_start)) => _ = head_start.stage.send_replace(Acceptance::Told),

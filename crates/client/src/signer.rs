@@ -307,7 +307,7 @@ impl Signer {
         sealed_at: Timestamp,
     ) -> Result<Admission, Error> {
         let (submission, data) = self.draw_up(options, batch, transactions, sealed_at).await?;
-        self.settle_batch(submission, &data, None).await
+        self.settle_batch(submission, &data, None, &|_| {}).await
     }
 
     /// A batch's submission, and the data that it names.
@@ -336,9 +336,14 @@ impl Signer {
         submission @ Submission { batch, .. }: Submission,
         data: &Transactions,
         head_start: Option<HeadStart<'_>>,
+        when_told: &(dyn Fn(&Admission) + Sync),
     ) -> Result<Admission, Error> {
-        let payload =
-            Payload { data: data.bytes(), contents: &BatchContents::of(data), head_start };
+        let payload = Payload {
+            data: data.bytes(),
+            contents: &BatchContents::of(data),
+            head_start,
+            when_told,
+        };
         match self.settle(submission.into(), Some(payload)).await? {
             Receipt::Admitted(admission) => {
                 self.admitted_epochs.lock().insert(batch.rollup, batch.epoch);

@@ -150,6 +150,20 @@ async fn with_a_short_window_a_witness_costs_no_round_trip() {
     assert_round_trips(sealed, offered, 5.5);
 }
 
+/// A rollup that is behind catches up only as fast as this.
+#[tokio::test(start_paused = true)]
+async fn batches_that_follow_each_other_wait_for_no_look() {
+    let (_stage, mut operator, _) = distant_operator(0).await;
+    let terms = BatchTerms { backlog_limit: 20, ..operator.registration().terms() };
+    operator.set_terms(Sequence(0), terms).await.unwrap();
+    operator.submit(&transactions()).await.unwrap();
+    let began = Instant::now();
+    for _ in 0..10 {
+        operator.submit(&transactions()).await.unwrap();
+    }
+    assert_round_trips(began, Instant::now(), 75.0);
+}
+
 #[tokio::test(start_paused = true)]
 async fn witnesses_are_sent_from_the_left() {
     let (stage, mut operator, _) = distant_operator(8).await;
