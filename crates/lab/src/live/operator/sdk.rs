@@ -76,11 +76,14 @@ impl Sdk {
         let mut writer = self.writer.lock().await;
         let sequence = writer.next_sequence();
         let options = BatchOptions { tree: rollup.chosen_tree(sequence), ..Default::default() };
-        let rollup = rollup.clone();
+        let (name, rollup) = (rollup.name, rollup.clone());
         let witness = move |leaf| rollup.witness(sequence, leaf);
         let (admission, upload) = loop {
             match writer.submit_sealed(sealed_at, options, transactions, witness.clone()).await {
-                Err(Error::Unsettled(_)) => sleep(UNSETTLED_PAUSE).await,
+                Err(Error::Unsettled(refusal)) => {
+                    tracing::warn!(rollup = %name, %sequence, %refusal, "sending a batch again");
+                    sleep(UNSETTLED_PAUSE).await;
+                }
                 answer => break answer?,
             }
         };
