@@ -266,3 +266,44 @@ Each of those now has a test too.
 
 With those fixes, `cargo xtask simulate --seeds 1000` found no violation in 13,845 faults. `coppice drill` passed on
 `scenarios/drills/restarts.toml`, where writes paused for 4 s at most, and on `scenarios/poison.toml` with `--speedup 4`.
+
+## With spans and the bridge, for release 0.4
+
+A model that wrote none of the code listed the bridge's promises (180 to 190), and added them to [the checker](../testing/outside/README.md). It read the contracts, the command line's options, and the market where it had to trace a failure.
+Half of the seeds now found their network on a local anvil. Each of the 25 new assertions has a doctored record that it catches.
+
+| choice | why |
+|---|---|
+| A block a second, each 180 s long | A sheet is cut every 20 s and is mature 20 s later, so a run has some twenty under faults |
+| A process of its own mines, and logs when | The clients' process stalls under load. The log dates each block's finality, which anvil does not |
+| Lines to Ethereum fail beside the other faults | An absent Ethereum node is no failure of its coordinator. So every limit on pauses and recoveries must hold meanwhile, and none was changed |
+| A false Ethereum node is one of the faults | It does count as a failure. It is a fork with 20 other deposits, which may be frozen, or a week ahead |
+| The tokens are counted by the token's events | The bridge's own could be wrong in the same way as its payments |
+
+**What it found in the product.** No money was lost, made, or paid twice.
+
+| seed | finding |
+|---|---|
+| 1004 | Seven stallers were excused. A member's fifth gap merged its two oldest, under the worse loss. So a power cut to all, and lost disks in turn later, looked like a majority's loss at one time. Five minutes to make good brought that within reach |
+| 1004 | `wallet claim` gave up with status 1 when a reorganisation took back the block in which its sheet had matured |
+
+**Where the checker was wrong.** Each of these wants a review by somebody else.
+
+| assertion | it failed | why it was wrong | now |
+|---|---|---|---|
+| `P42`, and `new_price` | 23, 31, 4 | [Nothing bounds a machine's wait](bugs/farm-on-an-idle-fleet.md), nor how long outages put an amendment off | Both are unchanged, and the run supplies the work that they need |
+| `P44` | 1009, 1015 | Every worker was paused or killed, so nobody could fetch long inputs. Promise 100 then forbids a slash. Seed 23 has workers too, so this may be its lost failure; a third run of it passed | Such a lease may be excused, if the outage came near its last moment and its prover had no proof in time. Seed 1004 still fails |
+| `P121` | 4, 1004 | It took an offer to be open for 2 s, though a rival had won the job | An offer is open until that, a win of one of its jobs, or an abandon |
+| The doctored record of `P25` | 1004, 1007 | Its made-up outage could fall in the five minutes of rest, when nobody fetches inputs | It covers the load |
+| `P189`, which was new | all four of the first | It had the settler of the rollup that rewinds catch up. The documents say that it cannot | Only its safety is judged |
+
+**The case `meetings`** was corrected three times by its author, and is now reviewed. All three stand.
+
+| correction | finding |
+|---|---|
+| The daemons stand still during the backup, and each batch that was open in it must end | Stricter. Before, such batches were left out |
+| A failing batch is abandoned | As the runbook says. Every batch before it must still be final, with a valid proof |
+| `not_awaited` is right for a final batch | As the API says. The batch is read after the refusal, but one that lacked the witness could not have become final |
+
+One check in it was weak. The part `mishaps` counted the others' wins from the moment of a stop, so their leases in hand could satisfy it. It now counts from the end of the pause.
+The part `old` prints what six commands of 0.3.0 say, and asserts nothing of them.

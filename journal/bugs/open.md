@@ -53,7 +53,6 @@ These have no test:
 - Servers on [standby](../../docs/scheduler.md#3-which-rollup-goes-first) idle while a rollup above its share is late. That happens in `drills/quarter-target.toml` on [seeds whose outage takes over 40% of the slots](../whole-servers.md#the-quarters-hard-seeds-and-lending-standby), its own among them. This has no test.
 - A flood that fills the coordinators' CPU [slowed small rollups](../overload-on-real-processes.md) by 10 to 20 times. Rollups now take turns at offers, but that has not been measured on real processes.
 - [Thin lines](../full-lines.md#what-is-missed) carry a half to three quarters of what they could, and a flood on them slows small rollups by up to 8 times.
-- The outside checker can [fail on `P42`](farm-on-an-idle-fleet.md) in a seed with spans, such as 31, since a machine that ranks low on an idle fleet gets no offer for minutes. With time to make good, a run can also end before its `new_price`.
 - A drill whose provers are starved of CPU [reports `fair_slashes`](starved-provers-in-a-drill.md) for proofs that they sent too slowly. This has no test.
 - If a network's very first long proofs are a burst, on lines of 50 Mbit/s or less, it can cause elections until the lines have been measured. This has no test.
 - A stall on a program's job [holds its slot](stalls-on-programs-use-up-slots.md) 2.5 times as long as on another, which can make batches late.

@@ -3,7 +3,7 @@ import asyncio, time
 
 from wire import *
 from proofs import RECURSIVE, climb, is_recursive, job_of, prove, row_of
-from .operators import SYSTEMS
+from .operators import ROLLUPS, SYSTEMS, registration, submit, transactions_for
 from .tasks import Tasks
 
 STAKE = 1_000_000
@@ -17,6 +17,7 @@ CONDITIONS = {"choosy": dict(refused_rollups=["kestrel", "heron"]), "dear": dict
 
 class Prover:
     """One machine. Its client's name begins with its kind, and any kind that is not named here is honest."""
+    online, reserved = set(), []  # Those that run, and the rollups which all but the farm refuse for now.
 
     def __init__(self, me, tasks, overheard, slots=3, machine=None):
         self.me, self.tasks, self.overheard, self.slots, self.jobs, self.seen = me, tasks, overheard, slots, {}, set()
@@ -29,6 +30,8 @@ class Prover:
     async def run(self, joins=0):
         await asyncio.sleep(joins)
         if self.kind != "unstaked" and not self.me.owner: await self.me.order(stake=STAKE * {"absconder": 2, "forger": 8}.get(self.kind, 20))
+        self.online.add(self)
+        asyncio.current_task().add_done_callback(lambda _: self.online.discard(self))
         async for update in self.me.follow("Work", self.reports):
             if update.HasField("worker") and self.kind not in OLD_KINDS:
                 if self.attending: self.attending.cancel()
@@ -66,7 +69,9 @@ class Prover:
         can = dict(systems=["stand-in"], capabilities=[] if self.kind in OLD_KINDS else ["uneven_trees", "witnesses"])
         if SYSTEMS and self.kind not in OLD_KINDS: can = dict(systems=["stand-in", RECURSIVE], capabilities=can["capabilities"] + ["spans"] * (self.kind not in NO_SPANS))
         said = dict(serial=int(time.time() * 1000), slots=self.slots, machine=self.machine, **can)
-        action = dict(announce_conditional=dict(announcement=said, **CONDITIONS[self.kind])) if self.kind in CONDITIONS else dict(announce=said)
+        wishes = CONDITIONS.get(self.kind, {})
+        if self.reserved and self.kind != "farm": wishes = wishes | dict(refused_rollups=wishes.get("refused_rollups", []) + self.reserved)
+        action = dict(announce_conditional=dict(announcement=said, **wishes)) if wishes else dict(announce=said)
         await self.me.call("Send", self.me.sign(**action))
 
     async def withdraw(self):
@@ -190,8 +195,14 @@ class Prover:
         self.overheard.append(("Deliver", (await self.deliver(offer, proof, other=self.swapped(offer) if trick == "swap" else {})).request, proof, offer))
 
 
-async def farm(machines, tasks, overheard, until):
-    """Machines that share one key. The first stops for good, a third of the way through."""
+async def farm(machines, operator, tasks, overheard, until):
+    """Machines that share one key. The first stops for good, a third of the way through.
+
+    Nothing bounds a machine's wait while better ones are idle. So the operator then has a batch that all others refuse."""
+    async def reserve(*rollups):
+        Prover.reserved[:] = rollups
+        await asyncio.wait([tasks.create_task(each.announce()) for each in Prover.online if each.kind != "farm"])
+    await operator.order(register=registration(operator.name, *ROLLUPS[operator.name][:5]))
     for each in machines: each.key, each.address = machines[0].key, machines[0].address
     await machines[0].order(stake=20 * STAKE)
     for each in machines: each.owner = each.address
@@ -199,6 +210,11 @@ async def farm(machines, tasks, overheard, until):
     await asyncio.sleep((until - time.time()) / 3)
     running[0].cancel()
     machines[0].note("stopped", None, True)
+    await asyncio.sleep(5)
+    await reserve(operator.name)
+    await submit(operator, operator.name, 0, transactions_for(operator))
+    while time.time() < until and not (await operator.call("GetRollup", pb.RollupQuery(name=operator.name))).answer.next_final: await asyncio.sleep(0.5)
+    await reserve()
 
 
 async def key_owner(me, keys, until):

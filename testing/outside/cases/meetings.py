@@ -164,8 +164,8 @@ async def early() -> None:
 async def mishaps() -> None:
     for _ in range(7):
         D.running[name := await D.see(60, busy_machine, "a lease")].send_signal(signal.SIGSTOP)
-        before = wins_without(name)
         await asyncio.sleep(RNG.choice([3, 14, 14]))
+        before = wins_without(name)  # By now the leases that they held at the stop have ended.
         want(await D.until(60, lambda it=name, least=before: wins_without(it) > least), f"while {name} stands still, its farm's other machines win nothing")
         D.running[name].send_signal(signal.SIGCONT)
         if RNG.random() < 0.5:

@@ -2,7 +2,10 @@
 import itertools, math
 from collections import defaultdict
 
+from actors import CONDITIONS
 from record import *
+from .ledger import IN_TIME
+from .times import CLOCK_SLACK
 from .verdict import check
 
 
@@ -15,10 +18,13 @@ def offers(r, want):
         want(offer.machine == (c.who.replace("/", "-") if c.who.startswith(("farm", "hot")) else ""), "P42 a lease is told only to its machine", key, c.who)
     if not r.rested: return
     latest, load_ends = {c.who: c.start for c, _ in r.told}, r.calls["setup"][0].end + r.setup["seconds"]
-    for who, joined in first((c.who, c.start) for c in r.good("announce")).items():
+    announced = sorted(r.good("announce", "announce_conditional"), key=lambda c: c.start)
+    for who, joined in first((c.who, c.start) for c in announced if not c.who.startswith(tuple(CONDITIONS))).items():
         if joined < load_ends - 60 and not who.startswith("hot"): want(who in latest, "P17 a newcomer gets work", who)  # A hot key may not last that minute.
     for stop in r.calls["stopped"]:
         if stop.end < load_ends - 60: want(any(at > stop.end + 5 for who, at in latest.items() if who.startswith("farm")), "P42 a machine that stops idles no other")
+    for job, lease in r.wins.items():
+        if job[:2] == ("finch", 0): want(r.names[lease.prover].startswith("farm"), "P42 the farm's other machines prove what only they may take", job, r.names[lease.prover])
 
 
 @check
@@ -62,9 +68,11 @@ def claiming_deliveries(r, want):
     clock = [(c.start, c.answer.lease_time) for c in r.good("GetMarket")]
     for key in list(r.deliveries):
         if r.claims[key] or not (calls := r.claiming(key)): continue
-        open_until = r.offers[key].offered_at + OFFER_LIFETIME_MS
+        beaten = [r.winners[job].ended_at for job in map(job_of, r.offers[key].span.jobs or [r.offers[key]]) if job in r.winners]
+        open_until = min([r.offers[key].offered_at + OFFER_LIFETIME_MS, *beaten])  # A win of any of its jobs ends an offer.
         for c in calls:  # A lease time that was read after a refusal is no earlier than the refusal.
-            too_soon = c.refusal == "not_claimed" and any(start > c.end and now < open_until for start, now in clock)
+            is_abandoned = 0 < r.batches.get(key[:2], pb.Batch()).abandonment.at / 1000 < c.end + CLOCK_SLACK
+            too_soon = c.refusal == "not_claimed" and not is_abandoned and any(start > c.end and now < open_until for start, now in clock)
             want(c.refusal != "wrong_terms" and not too_soon, "P121 an open offer takes a delivery as its claim", key, c.refusal, r.after(c.start))
         if key in r.leases: want(kind(r.leases[key].outcome) != "expired", "P121 no expiry follows from a delivery alone", key)
 
@@ -108,6 +116,8 @@ def proofs_of_jobs(r, want):
 
 @check
 def lease_records(r, want):
+    def has_proved(key, lease):
+        return key not in r.revoked("first", "meanwhile") and any(r.lease_time_before(c.start) < lease.term.expires_at - 1000 * IN_TIME for c in r.valid(key))
     for c in r.good("whole WatchTree") if r.rested else []:
         want.same("P15 all nodes give the same lease records", batch_key(c.request), sorted(e.SerializeToString() for update in c.answer for e in update.ended), c.node)
     endings = [(lease_key(n.ended.lease), n.ended.outcome) for c in r.good("Work") for n in c.answer.notices if kind(n) == "ended"]
@@ -128,7 +138,7 @@ def lease_records(r, want):
         for lease in [it for it in held if job_key(it.lease.job) == job]:
             key, outcome = lease_key(lease.lease), kind(lease.outcome)
             want(lease.term.expires_at - lease.term.claimed_at >= 10_000, "P39 a lease lasts at least 10 s", key)
-            want(outcome != "excused", "P44 no proof of the stand-in goes unchecked", key, *["it raced a revocation, and was in doubt"] * (key in r.in_doubt))
+            want(outcome != "excused" or r.lacked_inputs(lease) and not has_proved(key, lease), "P44 no proof of the stand-in goes unchecked", key, *["it raced a revocation, and was in doubt"] * (key in r.in_doubt))
             if outcome == "cancelled" and not winner and want(batch.HasField("abandonment"), "P13 a lease is cancelled only if it is beaten or abandoned", key):
                 want(lease.ended_at >= lease.term.expires_at, "P37 an abandon leaves a held lease its time", key)
             if outcome == "given_back" and key in r.offers: want(r.give_backs[key], "P13 only a give-back ends a lease as given back", key)

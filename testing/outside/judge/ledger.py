@@ -26,7 +26,7 @@ def money(r, want):
             pots[place] += change
             classes[place[0]] += change
             want(pots[place] >= 0 or place[0] == "mint", "P46 no pot is overdrawn", e.serial)
-        want((kind(source(e)) == "mint") == (kind(e.reason) == "genesis"), "P46 only genesis makes money", e.serial)
+        want((kind(source(e)) == "mint") == (kind(e.reason) == ("deposit" if r.setup.get("has_bridge") else "genesis")), "P46 only genesis, or else only a deposit, makes money", e.serial)
         want(e.time >= before.time, "P46 dates never go back", e.serial)
         totals.append((-classes["mint"], classes["balance"] + classes["stake"] + classes["unbonding"], classes["escrow"], classes["burnt"], classes["cashed_out"]))
     for c in r.good("GetMarket"):
@@ -46,8 +46,9 @@ def money(r, want):
 def orders(r, want):
     def effect(owner, instruction):
         amount = getattr(instruction, what := kind(instruction))
-        return (owner, what, amount.amount if what == "transfer" else amount) if what in ("transfer", "stake", "unbond", "withdraw") else None
+        return (owner, what, amount.amount if what == "transfer" else amount) if what in ("transfer", "stake", "unbond", "withdraw") else (owner, what, amount.to, amount.amount) if what == "cash_out" else None
     applied = Counter((pot(source(e))[1], what, e.amount) for what, reason in dict(transfer="transfer", stake="stake", unbond="unbond", withdraw="withdrawal").items() for e in r.entries[reason])
+    applied.update((source(e).balance, "cash_out", e.to.cashed_out, e.amount) for e in r.entries["cash_out"])
     tries = grouped(((account(c), action(c).order.nonce, action(c).order.instruction.SerializeToString()), c) for c in r.calls["order"])
     taken, sure, maybe, unbonds = {key[:2] for key, calls in tries.items() if any(c.answer is not None for c in calls)}, Counter(), Counter(), {}
     for (owner, nonce, order), calls in sorted(tries.items()):

@@ -53,7 +53,7 @@ def histories(r, want):
 
 def sightings(r):
     """Each batch that a reader was shown, with the call."""
-    yield from ((c, c.answer.record) for c in r.good("GetBatch"))
+    yield from ((c, c.answer.record) for c in r.good("GetBatch", "WatchFinality"))
     yield from ((c, status.record) for c in r.good("ListBatches") for status in c.answer.batches)
 
 

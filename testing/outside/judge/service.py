@@ -44,7 +44,7 @@ def faults(r, want):
             pause = max(longest_pause(fault.start, upheaval.start), longest_pause(resumed, fault.end))
             want(pause < LONGEST_PAUSE, "P21 the majority keeps serving", name, f"before or after the {upheaval.request}, nothing was acknowledged for {pause:.1f} s")
             continue
-        pause, wait = longest_pause(fault.start, fault.end, [n for n in plan if plan[n] != "restart" and "worker" not in plan[n]]), resumption(fault.end) - fault.end
+        pause, wait = longest_pause(fault.start, fault.end, [n for n in plan if plan[n] not in ("restart", "no ethereum") and "worker" not in plan[n]]), resumption(fault.end) - fault.end
         if name == "power-all": want(wait < LONGEST_REBOOT, "P23 service resumes once every member has rebooted", name, wait)
         elif name in ("kill-all", "stop-three") or "restart" in plan.values(): want((wait if outage else pause) < 10, "P22 restarted processes resume within 10 s", name, pause, wait)
         elif not outage: want(pause < LONGEST_PAUSE, "P21 the majority keeps serving", name, plan, f"the sound nodes acknowledged nothing for {pause:.1f} s")

@@ -66,6 +66,8 @@ def real_time(r, want):
     for c in r.good("deliver"): bound("ledger", c, paid.get(lease_key(action(c).deliver.lease), -1) + 1)
     for c in r.good("order"): bound(("nonce", r.names[account(c)]), c, action(c).order.nonce + 1)
     for c in r.good("GetAccount"): exactly(("nonce", r.names[c.request.address]), c, c.answer.next_nonce)
+    for c in r.good("GetBridge"): exactly("deposits", c, c.answer.deposit_count), exactly("sheets", c, c.answer.settled.number)
+    for c in r.good("GetHolding"): exactly(("cashed out", c.request.address), c, c.answer.cashed_out)
     for c in r.good("GetQuote"): exactly(("next", c.request.rollup), c, place(c.answer.batch.epoch, c.answer.batch.sequence))
     for c in r.good("abandon"): bound(("next", action(c).abandon.rollup), c, place(c.answer.abandoned.next.epoch, c.answer.abandoned.next.sequence))
     for c in r.good("GetRollup"):
