@@ -12,8 +12,11 @@ use serde::{Deserialize, Serialize};
 
 use crate::{LeaseTime, Quorum, Span};
 
-/// Beyond this many, a member's two oldest gaps are merged. That can only prevent a slash.
-const MAX_GAPS: usize = 4;
+/// Beyond this many, a member's two oldest gaps are merged. That can only prevent a slash: losses in turn
+/// then look like losses at one time. So it is more reboots than a lease is likely to see.
+const MAX_GAPS: usize = 64;
+/// Gaps are also merged after this time, since each command hashes them all.
+const KEPT_APART: Span = Span::seconds(24 * 3_600);
 
 /// What a coordinator that has started again may have lost since its last frontier.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -109,7 +112,9 @@ impl Frontiers {
         {
             it.gaps.push(Gap { from: it.frontier, until, loss, is_covered: false });
         }
-        if it.gaps.len() > MAX_GAPS {
+        if it.gaps.len() > MAX_GAPS
+            || it.gaps.get(1).is_some_and(|gap| gap.until + KEPT_APART < now)
+        {
             let oldest = it.gaps.remove(0);
             let next = &mut it.gaps[0];
             (next.from, next.loss) = (oldest.from.min(next.from), oldest.loss.max(next.loss));

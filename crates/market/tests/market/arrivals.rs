@@ -104,7 +104,7 @@ fn only_a_known_loss_keeps_a_coordinator_from_denying_what_others_got_later() {
         let (mut world, ada, _) = two_leases();
         reboot(&mut world, COORDINATORS[2], loss);
         // Later gaps are merged with that one, and do not push it out.
-        (0..8).for_each(|_| reboot(&mut world, COORDINATORS[2], JournalLoss::Possible));
+        (0..68).for_each(|_| reboot(&mut world, COORDINATORS[2], JournalLoss::Possible));
         world.wait(Span::seconds(1));
         let (request, now) = (world.delivery(&ada, true).signed, world.market.lease_time());
         COORDINATORS[..2].iter().for_each(|&by| give(&mut world, by, (&request).into(), Some(now)));
@@ -180,6 +180,19 @@ fn a_staller_is_slashed_though_a_majority_has_lost_its_data_in_turn() {
     for &coordinator in &COORDINATORS[..3] {
         reboot(&mut world, coordinator, JournalLoss::Certain);
         world.wait(Span::seconds(3));
+    }
+    world.wait(ada.time_allowed + world.market.rules().longest_slash_delay());
+    assert!(is_slashed(&world, &ada));
+}
+
+#[test]
+fn losses_in_turn_stay_apart_though_every_member_reboots_before_and_after() {
+    let (mut world, ada, _) = two_leases();
+    COORDINATORS.iter().for_each(|&it| reboot(&mut world, it, JournalLoss::Possible));
+    for &coordinator in &COORDINATORS[..3] {
+        world.wait(Span::seconds(3));
+        reboot(&mut world, coordinator, JournalLoss::Certain);
+        (0..3).for_each(|_| reboot(&mut world, coordinator, JournalLoss::Possible));
     }
     world.wait(ada.time_allowed + world.market.rules().longest_slash_delay());
     assert!(is_slashed(&world, &ada));
