@@ -187,6 +187,10 @@ impl<'a> Debts<'a> {
             Err(Error::Reverted(reason)) if reason.contains("NothingDue") => {
                 Err(Error::Node("it has shown two states of one block".into()))
             }
+            // Both held when the payout began, so a reorg has undone them, and most likely not for long.
+            Err(Error::Reverted(it)) if it.contains("NotMature") || it.contains("NotFrozen") => {
+                Err(Error::Node(format!("it has gone back to before this could be paid: {it}")))
+            }
             Err(Error::Reverted(reason)) => Ok(Some(reason)),
             tried => tried.map(|()| None),
         }

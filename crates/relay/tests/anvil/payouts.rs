@@ -1,8 +1,12 @@
 //! Claims, the freeze and the escape, with no coordinator.
 
+use std::time::Duration;
+
 use coppice_ethereum::{Payout, Poster, deposit_each, freeze, pay_out};
 use coppice_market::Amount;
 use coppice_proof::Address;
+use serde_json::json;
+use tokio::time::sleep;
 
 use crate::books::Books;
 use crate::world::{World, blocklistCall, keys};
@@ -39,6 +43,35 @@ async fn a_cash_out_is_paid_once_and_only_after_the_dispute_period() {
     assert_eq!((world.tokens(ann).await, world.tokens(bob).await), (0, 42));
     let early = pay_out(&mut world.poster(), &world.bridge, Payout::Escape, None).await;
     assert!(early.unwrap_err().to_string().contains("not frozen"));
+}
+
+#[tokio::test]
+async fn a_claim_outlasts_a_reorg_to_before_its_sheet_was_mature() {
+    let Some(world) = World::start().await else { return };
+    let (mut books, ann) = (Books::new(), Address([1; 20]));
+    world.deposit(ann, 100).await;
+    books.credit(&world).await;
+    books.cash_out(ann, ann, 30);
+    books.post(&world).await;
+    world.stop_mining().await;
+    let ask = async |method, parameters| world.anvil.request(method, parameters).await.unwrap();
+    let before = ask("evm_snapshot", json!([])).await;
+    world.anvil.skip(Duration::from_hours(24)).await.unwrap();
+
+    let reorg = async {
+        while ask("txpool_status", json!([])).await["pending"] == "0x0" {
+            sleep(Duration::from_millis(20)).await;
+        }
+        ask("evm_revert", json!([before])).await;
+        ask("anvil_dropAllTransactions", json!([])).await;
+        for _ in 0..10 {
+            world.anvil.mine(1).await.unwrap();
+            sleep(Duration::from_millis(200)).await;
+        }
+        world.skip_days(1).await;
+        ask("evm_setIntervalMining", json!([1])).await;
+    };
+    assert_eq!(tokio::join!(pay(&world, Payout::Claim, Some(ann)), reorg).0, [(ann, 30)]);
 }
 
 #[tokio::test(flavor = "multi_thread")]
