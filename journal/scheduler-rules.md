@@ -179,7 +179,7 @@ So a batch spends on a second wave of leaves about what it saves in round trips.
 **Limits.** The batch must be in time if the span is lost, and if it is lost twice where it is slower than single jobs. Where even a single job's loss would make it late, a span may be no slower than single jobs.
 A span counts as the slots that it holds, for as long as it holds them, in shares, room and the reserve. It takes no more than an equal part of the fleet for each rollup that is waiting.
 
-**Gathering.** A leaf waits for the witnesses of its row, for at most one leaf's time and a quarter of its time to spare. In a tight batch it waits for that quarter, or twice the overhead if that is more. A merge waits for the rest of its crown's row, for at most half the window.
+**Gathering.** A leaf waits for the witnesses of its row, for at most 1.5 times a leaf's time and an eighth of the window, or for half its batch's age if that is more. A tight batch's leaf waits for at most the window, and so does a merge for the rest of its crown's row. [The reasons](slow-witnesses.md).
 Neither waits unless servers have half the fleet's slots, have taken the batch's leaves in spans, and a merge takes at most 8 times the overhead.
 
 **Dealing.** A subtree is *dealt* to machines that are smaller than the usual server, leaf by leaf, once enough of their slots are idle that rank before the server which would get it. That is one for each leaf,

@@ -85,7 +85,7 @@ mod verdict;
 mod view;
 
 pub use amount::Amount;
-pub use backpressure::{Footprint, Space, Workload};
+pub use backpressure::{Carried, Footprint, Space, Workload};
 pub use batch::{FailureReason, ObjectionSummary};
 pub use bridge::*;
 pub use clock::{JournalLoss, MAX_CLOCK_SKEW, MonotonicClock, Stagger};

@@ -9,9 +9,9 @@ use crate::batch::Batch;
 use crate::rollup::Rollup;
 use crate::rules::Tariff;
 use crate::{
-    AccountView, Assignment, Attempts, BatchView, Blob, Consent, CoordinatorView, Copies, FarmSize,
-    Footprint, Headroom, Inputs, LeaseId, LeaseTime, Market, Membership, Pot, Preview, ProverView,
-    Refusal, RollupView, Rules, Signed, Space, Span, Supply, Timestamp,
+    AccountView, Assignment, Attempts, BatchView, Blob, Carried, Consent, CoordinatorView, Copies,
+    FarmSize, Footprint, Headroom, Inputs, LeaseId, LeaseTime, Market, Membership, Pot, Preview,
+    ProverView, Refusal, RollupView, Rules, Signed, Space, Span, Supply, Timestamp,
 };
 
 impl Market {
@@ -69,9 +69,8 @@ impl Market {
         self.backpressure.are_lines_busy()
     }
 
-    /// The bytes that the lines have carried for accepted proofs and witnesses, counted as
-    /// [`Workload::bytes_per_second`](crate::Workload::bytes_per_second) is. It wraps around.
-    pub fn bytes_carried(&self) -> u64 {
+    /// The bytes that the lines have carried for accepted proofs and witnesses.
+    pub fn bytes_carried(&self) -> Carried {
         self.backpressure.bytes_carried()
     }
 

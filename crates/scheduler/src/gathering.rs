@@ -20,13 +20,15 @@ impl Forecast<'_> {
         let mut row = self.planned_span(batch, at)?.row(batch.tree());
         row.any(|it| !batch.is_ready(it)).then_some(())?;
         // Witnesses come at their operator's pace. A merge's neighbours are on their way, or are raced.
-        let wait = match at.is_leaf() {
-            // Single jobs would cost a tight batch the overhead at every level, so it waits even with no time to spare.
-            true if self.is_tight(batch) => {
-                self.overhead().scaled(2, 1).max(self.time_to_fail(batch, at).scaled(1, 4))
+        // No wait shrinks as time runs out: single jobs cost the overhead at every level, and a proof each.
+        let wait = match at.is_leaf() && !self.is_tight(batch) {
+            // A small fleet might prove the leaf meanwhile. But witnesses that have been slow come far apart.
+            true => {
+                let age = batch.window - (batch.deadline - self.now.time);
+                let least = self.fresh_start(batch, at).scaled(3, 2).min(batch.window.scaled(1, 8));
+                least.max(age.scaled(1, 2))
             }
-            true => self.fresh_start(batch, at).min(self.time_to_fail(batch, at).scaled(1, 4)),
-            false => batch.window.scaled(1, 2),
+            false => batch.window,
         };
         Some(job.not_before + wait).filter(|&until| self.now.lease < until)
     }

@@ -5,6 +5,7 @@
 //!
 //! - The *capacity* is the best rate that has been carried, and more if no push had waited for a while.
 //! - While the wait is over its target, the lines are full. So the capacity sinks to what they carry, and less is asked for.
+//!   That cut spares the witnesses' part of the bytes, which no offer has caused. Their senders slow down by themselves.
 //! - There is a limit only while the lines are known to be [thin](Kind). A quiet time does not raise it, but a long one ends it.
 //! - A wait that a lack of CPU explains says nothing of the lines.
 
@@ -12,6 +13,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
+use coppice_market::Carried;
 use coppice_proof::Address;
 use parking_lot::Mutex;
 use tokio::time::Instant;
@@ -81,7 +83,7 @@ impl Push {
 pub(super) struct Lines {
     transfers: Vec<Arc<Transfer>>,
     /// The market's count of bytes at recent moments, from the latest that is [`AVERAGING`] old.
-    carried: VecDeque<(Instant, u64)>,
+    carried: VecDeque<(Instant, Carried)>,
     /// In bytes a second.
     capacity: f64,
     kind: Kind,
@@ -90,6 +92,8 @@ pub(super) struct Lines {
     full_at: Option<Instant>,
     /// The longest that a task of this node has lately waited for its turn on a thread.
     pub(super) longest_turn: Duration,
+    /// Whether proofs wait for pushes that no majority can do without. Then even one peer shows a jam.
+    pub(super) holds_up_proofs: bool,
 }
 
 /// What a healthy line needs for so many `bytes`, even on a cold connection.
@@ -108,7 +112,7 @@ impl Lines {
 
     /// How many bytes a second to ask for, now that the market has `carried` so many. A node that has
     /// just started goes on from what it `reported` last.
-    pub(super) fn limit(&mut self, carried: u64, reported: Option<u64>) -> Option<u64> {
+    pub(super) fn limit(&mut self, carried: Carried, reported: Option<u64>) -> Option<u64> {
         let now = Instant::now();
         let Some(&(then, _)) = self.carried.back() else {
             self.carried.push_back((now, carried));
@@ -117,13 +121,14 @@ impl Lines {
             self.waited_at = reported.map(|_| now);
             return reported;
         };
-        let (step, rate) = ((now - then).min(MEMORY).as_secs_f64(), self.rate(carried, now));
+        let (step, (rate, leased_part)) =
+            ((now - then).min(MEMORY).as_secs_f64(), self.rate(carried, now));
         let (mut wait, peers) = self.wait(now);
         wait = wait.saturating_sub(self.longest_turn * TURNS_PER_PUSH);
         if self.transfers.iter().map(|it| it.bytes).sum::<u64>() < LEAST_JAM_BYTES {
             wait = Duration::ZERO;
         }
-        if peers > 1 {
+        if peers > 1 || self.holds_up_proofs {
             self.note_wait(wait, now);
         }
         if self.kind == Kind::Thin && self.waited_at.is_some_and(|at| now - at >= LAPSE) {
@@ -146,7 +151,7 @@ impl Lines {
         if self.kind == Kind::Fat && load <= 1.0 {
             self.capacity = self.capacity.max(FAT_CAPACITY);
         }
-        let share = load.recip().clamp(LEAST_SHARE, 1.0);
+        let share = 1.0 - leased_part * (1.0 - load.recip().clamp(LEAST_SHARE, 1.0));
         (self.kind == Kind::Thin).then(|| (self.capacity.max(LEAST_CAPACITY) * share) as u64)
     }
 
@@ -160,14 +165,17 @@ impl Lines {
         }
     }
 
-    /// The bytes a second that the market has lately carried.
-    fn rate(&mut self, carried: u64, now: Instant) -> f64 {
+    /// The bytes a second that the market has lately carried, and the leases' part of them. With none, leases are suspected.
+    fn rate(&mut self, carried: Carried, now: Instant) -> (f64, f64) {
         self.carried.push_back((now, carried));
         while self.carried.get(1).is_some_and(|&(at, _)| now - at >= AVERAGING) {
             self.carried.pop_front();
         }
         let (since, before) = self.carried[0];
-        carried.saturating_sub(before) as f64 / (now - since).max(AVERAGING).as_secs_f64()
+        let leased = carried.leased.saturating_sub(before.leased) as f64;
+        let all = leased + carried.uploaded.saturating_sub(before.uploaded) as f64;
+        let leased_part = if all > 0.0 { leased / all } else { 1.0 };
+        (all / (now - since).max(AVERAGING).as_secs_f64(), leased_part)
     }
 
     /// The longest wait to the middle one of the peers that have had pushes lately, and how many those are. So
@@ -214,7 +222,9 @@ mod tests {
     #[derive(Default)]
     struct Node {
         lines: Lines,
-        carried: u64,
+        carried: Carried,
+        /// How many bytes of witnesses it carries for each byte of a lease.
+        witnesses: u64,
     }
 
     impl Node {
@@ -229,7 +239,8 @@ mod tests {
                 advance(Duration::from_millis(10)).await;
                 let arrived = pushes.iter_mut().zip(millis).filter(|it| *it.1 <= elapsed);
                 arrived.filter_map(|it| it.0.take()).for_each(Push::arrived);
-                self.carried += rate / 100;
+                self.carried.leased += rate / 100;
+                self.carried.uploaded += rate / 100 * self.witnesses;
                 limit = self.lines.limit(self.carried, None);
             }
             limit
@@ -262,10 +273,33 @@ mod tests {
         assert!(limit.is_some_and(|it| (5_900_000..6_100_000).contains(&it)), "{limit:?}");
 
         let mut restarted = Lines::default();
-        assert_eq!([restarted.limit(9, limit), restarted.limit(9, limit)], [limit; 2]);
+        assert_eq!(
+            [restarted.limit(node.carried, limit), restarted.limit(node.carried, limit)],
+            [limit; 2]
+        );
         assert_eq!(node.rest(Duration::from_mins(1)).await, None);
         advance(LAPSE).await;
-        assert_eq!(restarted.limit(9, limit), None);
+        assert_eq!(restarted.limit(node.carried, limit), None);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_jam_of_witnesses_leaves_leases_their_bytes_and_a_jam_of_leases_does_not() {
+        for (witnesses, is_cut) in [(2, false), (0, true)] {
+            let (mut node, mut limit) = (Node { witnesses, ..Node::default() }, None);
+            for _ in 0..3 {
+                limit = node.push(&[4_500; 2], 0, 9_000_000).await;
+            }
+            assert_eq!(limit.unwrap() < 9_000_000, is_cut, "{limit:?}");
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn one_slow_peer_sets_a_limit_only_if_no_majority_can_do_without_it() {
+        for is_needed in [false, true] {
+            let mut node = Node::default();
+            node.lines.holds_up_proofs = is_needed;
+            assert_eq!(node.push(&[3_000], 0, 1_000_000).await.is_some(), is_needed);
+        }
     }
 
     #[tokio::test(start_paused = true)]

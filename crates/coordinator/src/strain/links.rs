@@ -32,11 +32,15 @@ pub(super) struct Links {
 
 impl Links {
     pub(super) fn note(&mut self, peer: Address, wait: Duration) {
-        self.failed_at.remove(&peer);
+        self.note_answer(peer);
         self.ended.retain(|_, (_, last)| last.elapsed() < MEMORY);
         let (waits, last) = self.ended.entry(peer).or_insert((Waits::default(), Instant::now()));
         waits.note(wait);
         *last = Instant::now();
+    }
+
+    pub(super) fn note_answer(&mut self, peer: Address) {
+        self.failed_at.remove(&peer);
     }
 
     pub(super) fn note_failure(&mut self, peer: Address) {

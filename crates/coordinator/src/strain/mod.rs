@@ -6,7 +6,8 @@
 //! with expired leases. So work in hand is finished first, and the rest waits as unoffered jobs,
 //! which cost nothing.
 //!
-//! The `governor` sets the rate of offers, and `lines` that of their bytes. The `tempo` spaces out what provers cost even when idle.
+//! The `governor` sets the rate of offers, by the queues that only offers fill. Pushes of long proofs also wait
+//! behind witnesses, so their wait goes to `lines`, which sets the rate of bytes. The `tempo` spaces out what provers cost even when idle.
 
 mod governor;
 mod lines;
@@ -59,13 +60,15 @@ pub(crate) struct Strain {
 struct Gauges {
     threads: Vec<Waits>,
     log: Waits,
-    links: Links,
+    /// The links that carry parcels, and those between workers, which carry long proofs.
+    parcels: Links,
+    pushes: Links,
     pulls: Waits,
     /// Recent commits that no later one has beaten, so the first is the quickest.
     quickest_commits: VecDeque<(Instant, Duration)>,
     governor: Governor,
     lines: Lines,
-    /// The delay, smoothed over about a second.
+    /// The longest queue's wait, smoothed over about a second.
     mean_delay: Duration,
     /// The longest delay of a recent overload, and when that was.
     jam: Option<(Duration, Instant)>,
@@ -75,8 +78,9 @@ struct Gauges {
 }
 
 impl Gauges {
-    fn note_delay(&mut self, delay: Duration) {
-        self.mean_delay = (self.mean_delay * 7 + delay.min(TARGET)) / 8;
+    fn note_delay(&mut self) {
+        let (queued, delay) = (self.longest_queue().0, self.delay());
+        self.mean_delay = (self.mean_delay * 7 + queued.min(TARGET)) / 8;
         if delay > TARGET.max(self.recent_jam()) {
             self.jam = Some((delay, Instant::now()));
         }
@@ -86,15 +90,15 @@ impl Gauges {
         self.jam.filter(|(_, at)| at.elapsed() < JAM_MEMORY).map_or(Duration::ZERO, |it| it.0)
     }
 
-    /// The longest wait, and the queue that has it.
+    /// The longest wait among the queues that fewer offers would shorten, and the queue that has it.
     fn longest_queue(&self) -> (Duration, &'static str) {
         let turns = self.threads.iter().map(|waits| (waits.median() * TURNS_PER_CALL, "threads"));
-        let others = [(self.links.delay(), "links"), (self.pulls.median(), "pulls")];
+        let others = [(self.parcels.delay(), "links"), (self.pulls.median(), "pulls")];
         turns.chain(others).fold((self.log.median(), "log"), Ord::max)
     }
 
     fn delay(&self) -> Duration {
-        self.longest_queue().0
+        self.longest_queue().0.max(self.pushes.delay())
     }
 }
 
@@ -122,19 +126,26 @@ impl Strain {
         log.note(took - quickest_commits[0].1);
     }
 
-    /// Learns how long a group of proofs, which needed `peer`'s report, had to `wait` for the link.
-    pub(crate) fn note_link(&self, peer: Address, wait: Duration) {
-        self.gauges.lock().links.note(peer, wait);
+    /// Learns how long a parcel of short proofs, which needed `peer`'s report, had to `wait` for the link.
+    pub(crate) fn note_parcel(&self, peer: Address, wait: Duration) {
+        let Gauges { parcels, pushes, .. } = &mut *self.gauges.lock();
+        parcels.note(peer, wait);
+        pushes.note_answer(peer);
+    }
+
+    /// The same for the pushes of a group of long proofs.
+    pub(crate) fn note_pushes(&self, peer: Address, wait: Duration) {
+        self.gauges.lock().pushes.note(peer, wait);
     }
 
     /// Learns that a group of proofs could not be taken to `peer`.
     pub(crate) fn note_failed_link(&self, peer: Address) {
-        self.gauges.lock().links.note_failure(peer);
+        self.gauges.lock().pushes.note_failure(peer);
     }
 
     /// Counts the pushes of a group of proofs to `peer` as under way, until `due_at` is dropped.
     pub(crate) fn watch_pushes(&self, peer: Address, due_at: &Arc<Instant>) {
-        self.gauges.lock().links.watch(peer, due_at);
+        self.gauges.lock().pushes.watch(peer, due_at);
     }
 
     /// Times the push of a proof of so many `bytes` to `peer`.
@@ -147,8 +158,9 @@ impl Strain {
 
     /// See [`coppice_market::Workload::bytes_per_second`]. This node `reported` that last.
     pub(crate) fn bytes_per_second(&self, market: &Market, reported: Option<u64>) -> Option<u64> {
-        let Gauges { lines, threads, .. } = &mut *self.gauges.lock();
+        let Gauges { lines, threads, pushes, .. } = &mut *self.gauges.lock();
         lines.longest_turn = threads.iter().flat_map(|it| it.0).max().unwrap_or_default();
+        lines.holds_up_proofs = pushes.delay() > TARGET;
         lines.limit(market.bytes_carried(), reported)
     }
 
@@ -188,12 +200,12 @@ impl Strain {
     /// connected here.
     pub(crate) fn assess(&self, market: &Market, provers: usize) -> (Duration, u32) {
         let (gauges, now) = (&mut *self.gauges.lock(), Instant::now());
-        gauges.links.sample(market.membership().present().members.len());
+        gauges.pushes.sample(market.membership().present().members.len());
         let (delay, queue) = gauges.longest_queue();
         let is_jammed = delay > TARGET || Duration::from(market.claim_delay()) > SLOW_CLAIM;
         let crowd = tempo::crowd(provers, market.rules());
         self.slowdown.store(gauges.tempo.slowdown(is_jammed, crowd, now), Ordering::Relaxed);
-        gauges.note_delay(delay);
+        gauges.note_delay();
         let offers = market.offers_made();
         let ended = offers.saturating_sub(market.headroom().busy_slots);
         let limit = gauges.governor.limit(delay, Progress { offers, ended }, now);
@@ -206,7 +218,7 @@ impl Strain {
                 "overloaded; asking for less work"
             );
         }
-        (delay, limit)
+        (gauges.delay(), limit)
     }
 
     /// Counts the wait for a turn on `threads` among the delays, for as long as it runs.
@@ -241,12 +253,28 @@ mod tests {
     async fn a_jam_makes_a_node_patient_and_its_messages_fewer_but_not_for_long() {
         let strain = Strain::default();
         let after = |millis| {
-            (0..50).for_each(|_| strain.gauges.lock().note_delay(Duration::from_millis(millis)));
+            let mut gauges = strain.gauges.lock();
+            (0..SAMPLES).for_each(|_| gauges.log.note(Duration::from_millis(millis)));
+            (0..50).for_each(|_| gauges.note_delay());
+            drop(gauges);
             [strain.longest_delay(), strain.batching_delay()].map(|it| it.as_millis())
         };
         assert_eq!([after(0), after(1_000), after(0)], [[0, 0], [3_000, 149], [3_000, 0]]);
         tokio::time::advance(JAM_MEMORY).await;
         assert_eq!(after(0), [0, 0]);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn slow_pushes_make_a_node_patient_but_only_slow_parcels_hold_offers_and_groups_back() {
+        let wait = Duration::from_secs(4);
+        for (is_push, queued) in [(true, Duration::ZERO), (false, wait)] {
+            let strain = Strain::default();
+            let note = if is_push { Strain::note_pushes } else { Strain::note_parcel };
+            (0..SAMPLES).for_each(|_| note(&strain, Address([1; 20]), wait));
+            strain.gauges.lock().note_delay();
+            assert_eq!((strain.delay(), strain.gauges.lock().longest_queue().0), (wait, queued));
+            assert_eq!(strain.batching_delay().is_zero(), is_push);
+        }
     }
 
     #[tokio::test(start_paused = true)]

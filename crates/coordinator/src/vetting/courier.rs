@@ -27,6 +27,7 @@ use super::{Case, Gatherer, Report, has_majority_copies};
 use crate::machine::Lane;
 use crate::peers::Topic;
 use crate::storage::{Booking, is_long};
+use crate::strain::Strain;
 
 /// The most that may be on its way to one peer from one queue, or wait there for its report.
 const CAPACITY_BYTES: u64 = 128 << 20;
@@ -105,6 +106,7 @@ impl Courier {
             room = self.room_for(group) => room,
             _ = &mut settled => return None,
         };
+        let note_wait = if packed.is_some() { Strain::note_parcel } else { Strain::note_pushes };
         let call = async {
             match packed {
                 Some(parcel) => self.send(parcel).await,
@@ -119,7 +121,7 @@ impl Courier {
             && self.is_for_proofs()
             && settled.now_or_never().is_none()
         {
-            self.gatherer.strain.note_link(self.peer, waited);
+            note_wait(&self.gatherer.strain, self.peer, waited);
         }
         codec::decode::<Report>(&answer).filter(|report| report.attestation.fits_a_record())
     }

@@ -40,8 +40,16 @@ pub(super) struct Lines {
     under_lease: u64,
     /// When the window was last half empty, or the end of a lease left room in it.
     moved_at: LeaseTime,
-    /// The bytes of all the leases and witnesses that have been seen through. It wraps around.
-    pub(super) carried: u64,
+    pub(super) carried: Carried,
+}
+
+/// The bytes that the lines have carried, counted as [`Workload::bytes_per_second`](crate::Workload::bytes_per_second) is. They wrap around.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Carried {
+    /// The inputs and the proofs of the leases that have delivered.
+    pub leased: u64,
+    /// The witnesses that have been stored.
+    pub uploaded: u64,
 }
 
 /// The bytes that the bucket holds at this `rate`.

@@ -3,7 +3,7 @@
 use coppice_proof::{BatchId, Position};
 
 use crate::holders::HeldBlob;
-use crate::{Market, Preview, Receipt, Refusal, Signed, Upload, UploadTarget, Vetted};
+use crate::{Carried, Market, Preview, Receipt, Refusal, Signed, Upload, UploadTarget, Vetted};
 
 impl Market {
     /// Whether the market awaits these bytes. They need no check but of their digest.
@@ -47,7 +47,7 @@ impl Market {
                 }
                 self.recount_space(id);
                 let bytes = self.bytes_of_copies(blob.size);
-                self.backpressure.note_carried(bytes);
+                self.backpressure.note_carried(Carried { leased: 0, uploaded: bytes });
             }
         }
         Ok(Receipt::Applied)

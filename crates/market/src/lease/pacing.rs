@@ -58,7 +58,7 @@ impl Market {
             .then_some(())?;
         let offer = scheduler.next_tight_offer(|system| {
             backpressure.is_contended(system, now, rules)
-                && backpressure.has_time_for(system, now + burst.scaled(2, 1))
+                && backpressure.can_check(system, now + burst.scaled(2, 1))
                 && !governance.is_suspended(system)
         })?;
         Some((offer, Turn::Express))

@@ -186,3 +186,13 @@ fn a_tight_batch_passes_the_queue_for_offers_but_only_with_a_quarter_of_them() {
         assert!(others >= 3 * 40 / 4, "{others}");
     }
 }
+
+#[test]
+fn a_tight_batch_does_not_wait_for_the_lines_that_a_loose_one_has_filled_unless_it_is_large() {
+    for (depth, at_once) in [(2, 4), (7, 6)] {
+        let mut world = flooded(5, thin);
+        assert_eq!(held_by(&mut world, "flood", 1), 21, "the bucket is full");
+        submit_within(&mut world, "block", depth, Span::seconds(9));
+        assert_eq!(held_by(&mut world, "block", 0), at_once);
+    }
+}

@@ -126,6 +126,22 @@ fn leaves_wait_for_their_row_s_witnesses_but_not_for_long() {
 }
 
 #[test]
+fn leaves_wait_for_their_row_s_witnesses_if_their_batch_is_late_or_tight() {
+    for (window, age) in [(LEAF.scaled(6, 1), LEAF.scaled(7, 1)), (Span::seconds(12), Span::ZERO)] {
+        let mut world = measured(&[(16, 8)]);
+        let (batch, count) = (world.submit("auk", 8, window), world.offers.len());
+        let leaves = (0..8).map(|index| batch.job(Position::leaf(index)));
+        leaves.clone().for_each(|leaf| world.scheduler.withhold_leaf(leaf));
+        world.wait(age);
+        leaves.clone().take(7).for_each(|leaf| world.scheduler.release_leaf(leaf));
+        world.wait(window.scaled(1, 3));
+        leaves.skip(7).for_each(|leaf| world.scheduler.release_leaf(leaf));
+        world.finish();
+        assert_eq!(names(&world.offers[count..=count]), "3.0^3/8");
+    }
+}
+
+#[test]
 fn whichever_span_is_lost_its_batch_is_in_time() {
     for window in [16, 20, 30, 45, 60].map(Span::seconds) {
         let mut world = measured(&[(6, 8)]);

@@ -93,7 +93,7 @@ impl Node {
             status.anchor as f64,
         );
         let delay = self.core.strain.delay().as_secs_f64();
-        scrape.gauge("coppice_queue_delay_seconds", "Above 0.3 it asks for fewer offers", delay);
+        scrape.gauge("coppice_queue_delay_seconds", "Above 0.3 it asks for less work", delay);
         let out = status.backends.iter().filter(|backend| backend.outage.is_some()).count();
         scrape.gauge("coppice_backends_out", "Proof systems on which it abstains", out as f64);
         let help = "How far its wall clock is ahead of the market's time";

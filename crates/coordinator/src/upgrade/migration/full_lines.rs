@@ -11,13 +11,10 @@ pub(super) fn step(state: &mut Tree) -> Result<(), String> {
         insert(state, &format!("{MARKET}.{workload}.bytes_per_second"), None::<u64>)?;
     }
     each_batch(state, &mut |batch| insert(batch, "jobs.*.contest.leases.*.terms.flow", 0))?;
-    let empty = BTreeMap::from([
-        ("level", 0),
-        ("drained_at", 0),
-        ("under_lease", 0),
-        ("moved_at", 0),
-        ("carried", 0),
-    ]);
+    let empty =
+        BTreeMap::from([("level", 0), ("drained_at", 0), ("under_lease", 0), ("moved_at", 0)]);
     insert(state, &format!("{MARKET}.backpressure.lines"), empty)?;
+    let carried = BTreeMap::from([("leased", 0_u64), ("uploaded", 0)]);
+    insert(state, &format!("{MARKET}.backpressure.lines.carried"), carried)?;
     insert(state, &format!("{MARKET}.backpressure.lines.flows"), BTreeMap::<u64, u64>::new())
 }

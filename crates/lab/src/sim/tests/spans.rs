@@ -38,3 +38,17 @@ fn a_job_that_hangs_inside_a_span_costs_time_and_no_bond() {
     let delay = hanging.service.seal_to_final_s.max - sound.service.seal_to_final_s.max;
     assert!((2.0..12.0).contains(&delay), "{hanging}");
 }
+
+/// Its operator's line carries half of its witnesses, so they trickle in long after their deadlines.
+#[test]
+fn a_late_batch_whose_witnesses_trickle_in_keeps_its_spans() {
+    let mut scenario = scenario("slots = 8");
+    (scenario.provers[0].count, scenario.provers[0].stake) = (20, 100.0);
+    (scenario.work.witness_bytes, scenario.network.mbit) = (1_000_000, Some(100));
+    scenario.rollups[0].window = Duration::from_secs(30);
+    (scenario.work.merge, scenario.network.rtt) =
+        (Duration::from_millis(300), Duration::from_millis(150));
+    let report = finishes(&scenario);
+    assert!(report.service.late >= 4, "{report}");
+    assert!(report.costs.proofs_stored < 511.0 / 8.0, "{report}");
+}

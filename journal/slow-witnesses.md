@@ -1,0 +1,47 @@
+# Slow witnesses throttled offers, and broke spans up
+
+**The problem.** [On separate machines](the-target-on-separate-machines.md) the governor allowed 3 offers a second, blocks took 17 s, and 57 proofs were stored for a batch.
+
+## Two rigs
+
+- **The simulator:** eight minutes of `drills/quarter-target.toml` with seed 2, an outage from the second minute to the fifth, 12 workers, tuned TCP and lines of 350 Mbit/s. So only `giant`'s own line is too thin.
+- **A drill:** half of that load for 70 s, with three workers and two of five sites dead. One worker of each site is stopped for 1.8 s in every 2 s. It ran on eight cores of a machine whose load was over 100.
+  Stopping it for half of each second, as we had planned, showed nothing: every batch was on time.
+
+## Causes
+
+| cause | change |
+|---|---|
+| A leaf waited for its row's witnesses for a quarter of its batch's spare time. A late batch has none, so each leaf left alone as its witness came. Once half had, the merges went alone too | The wait no longer shrinks. It is 1.5 times a leaf's time but at most an eighth of the window, or half the batch's age if that is more |
+| A tight batch's leaf waited for about 2 s, and a merge for half the window. A block that one stall had made late then climbed its crown in single jobs, and held up the next block | Both wait for up to the window. The last job of the row has to climb the same levels anyway |
+| The wait of long proofs' pushes counted as a queue of offers, though witnesses fill those links | The governor sees only the threads, the log, the pulls and the parcels. The pushes' wait still makes the market patient, and goes to [the bound on bytes](full-lines.md) |
+| That wait also spaced out groups by 150 ms, and confirmations by 75 ms. Fewer signatures do not shorten a link's queue | The spacing follows the governor's queues |
+| The bound on bytes fell to as little as an eighth of all that was carried, and leases are about a third of that | The market counts witnesses apart, and the cut spares their part |
+| A tight batch passed the queue for the coordinators, but not that for the lines | It passes both, with a quarter of the rate at most |
+
+The bound on bytes used to need pushes to two peers, and the governor covered the rest. Now one peer is enough, if no majority can do without it.
+
+## What each gained
+
+| simulated, one run each | proofs a batch | MB a leaf | `giant`'s median |
+|---|--:|--:|--:|
+| On separate machines, for comparison | 57 | 8.2 | 585 s |
+| Before | 53.6 | 7.7 | 154 s |
+| A wait that does not shrink | 9.4 | 5.0 | 155 s |
+
+The simulator has no governor, so that is the gain of the wait alone. With lines that are fat enough the report did not change.
+
+| the drill, one run each | a block's median | late blocks, of 8 | `giant`'s median | proofs a batch | the fewest offers a second |
+|---|--:|--:|--:|--:|--:|
+| Before | 38.9 s | 8 | 104 s | 85 | 3 |
+| All of the changes, but with fixed waits of 5 s | 13.6 s | 6 | 66 s | 39 | no warning |
+
+## Wrong guesses
+
+- **That returning machines broke the spans,** by their stale records or their trials. The jobs won rose fivefold when the sites returned because `giant`'s uploads rose fourfold, and nearly all its jobs were single.
+- **That a late batch's spans were refused as too risky.** A late batch may take any span. It never had a whole row waiting.
+- **That a fixed wait would do.** With a worker that hardly runs, a row's witnesses come tens of seconds apart.
+
+## What is left
+
+Nothing in the market slows witnesses. Only their sender's window does.
