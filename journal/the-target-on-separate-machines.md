@@ -78,3 +78,8 @@ and let a delay on the links slow the uploads of loose batches before any offer.
 | 16 to 18, as a large build began | 41 to 59 | 0 | 46 to 50 | 1.5; 1.9 |
 
 No coordinator warned of an overload. A run of 75 s with no outage had 141 of 141 batches on time, at 5.25 MB and 0.068 s of CPU for a leaf. The whole run needs an idle machine, and 50 GB of disk.
+
+## The third run
+
+**The question.** Workers now get bytes [by their pace](../crates/protocol/src/balance.rs), and [slow witnesses](slow-witnesses.md) no longer throttle offers or break spans up. Both were measured at an eighth of the load.
+Do 140 cores now carry all of it through the outage? One machine still cannot move those bytes, so the cluster is as before.
