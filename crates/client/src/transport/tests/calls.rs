@@ -48,6 +48,18 @@ async fn a_spare_that_lets_a_call_down_is_replaced() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn the_spare_is_one_that_has_answered_a_poll_until_all_those_have_let_a_call_down() {
+    let transport = transport(0);
+    let round = transport.round();
+    transport.state.lock().last_majority = vec![round[0], round[2], round[4]];
+    let _crowd = [(); 3].map(|()| transport.ticket(0));
+    for seat in [2, 4, 1] {
+        assert_eq!(transport.ticket(0).index, round[seat]);
+        hedge(&transport, &[Freeze, AnswerAfter(10)]).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn dead_coordinators_cost_no_time() {
     let outcome = hedge(&transport(0), &[Fail, Fail, AnswerAfter(10)]).await;
     assert_eq!((outcome.attempts, outcome.millis), (3, 10));
