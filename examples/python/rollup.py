@@ -1,67 +1,42 @@
-"""An operator. It registers a rollup, has each thousand lines of its input proved as a batch, and
-checks every proof itself.
+"""An operator. It has each thousand lines of its input proved as a batch, through `coppice rollup
+serve`. Run it again on the same input after a crash, and it pays for no batch twice.
 
-    seq 3000 | python rollup.py NAME
+    seq 3000 | python rollup.py DIR/endpoint.json
 """
 
-import asyncio
 import itertools
+import json
 import sys
 import time
-
-import stand_in
-from coppice.v1.batch_pb2 import Submission, ExtendedSubmission
-from coppice.v1.proof_pb2 import BatchId
-from coppice.v1.request_pb2 import BatchPiece
-from coppice.v1.rollup_pb2 import BATCH_CHANGE_FINAL, Registration, WatchQuery
-from encoding import blob, encode_transactions
-from wallet import Wallet
-
-PROFILE = stand_in.profile(depth=3, leaf_work=1000, merge_work=500)
-CHUNK_BYTES = 1 << 20
+from http.client import HTTPConnection, HTTPException
+from pathlib import Path
+from typing import Any
 
 
-async def submit(wallet: Wallet, batch: BatchId, start: bytes, data: bytes):
-    """The batch is refused, and costs nothing, if the rollup's state is not `start`."""
-    submission = Submission(batch=batch, data=blob(data), sealed_at=int(time.time() * 1000))
-    action = ExtendedSubmission(submission=submission, start=start)
-    pieces = [BatchPiece(request=wallet.sign(await wallet.expiry(), submit_extended=action))]
-    for offset in range(0, len(data), CHUNK_BYTES):
-        pieces.append(BatchPiece(chunk=data[offset : offset + CHUNK_BYTES]))
-    await wallet.network.call(lambda stub: stub.SubmitBatch(iter(pieces)))
+def call(method: str, path: str, body: bytes | None = None) -> dict[str, Any]:
+    """The first line of the answer. Every request is safe to repeat."""
+    while True:
+        try:
+            endpoint = json.loads(Path(sys.argv[1]).read_text())
+            service = HTTPConnection(endpoint["url"].removeprefix("http://"))
+            token = {"Authorization": f"Bearer {endpoint['token']}"}
+            service.request(method, path, body, token | {"Content-Type": "application/octet-stream"})
+            answer = json.loads(service.getresponse().readline())
+        except (OSError, HTTPException, ValueError) as error:
+            answer = {"error": {"message": error, "retryable": True}}
+        if "error" not in answer:
+            return answer
+        print(answer["error"]["message"], file=sys.stderr)
+        if not answer["error"]["retryable"]:
+            sys.exit(1)
+        time.sleep(1)
 
 
-async def finals(wallet: Wallet, name: str):
-    """Yields each batch as it goes final: once and in order, whichever coordinator says so."""
-    query = WatchQuery(rollup=name)
-    async for news in wallet.network.follow(lambda stub: stub.WatchRollup(query)):
-        for event in news.events:
-            query.cursor = event.cursor + 1
-            if event.change == BATCH_CHANGE_FINAL:
-                yield event.batch
-
-
-async def main(name: str):
-    wallet, state = await Wallet.open(), bytes(32)
-    await wallet.fund()
-    terms = Registration(name=name, profile=PROFILE, start=state, window=600_000, backlog_limit=1)
-    await wallet.order(register=terms)
-
-    final = finals(wallet, name)
-    for sequence in itertools.count():
-        lines = await asyncio.to_thread(list, itertools.islice(sys.stdin.buffer, 1000))
-        if not lines:
-            return await final.aclose()
-        batch = BatchId(rollup=name, sequence=sequence)
-        transactions = stand_in.sealed([line.removesuffix(b"\n") for line in lines])
-        await submit(wallet, batch, state, encode_transactions(transactions))
-        await anext(final)
-        proof = (await wallet.network.call(lambda stub: stub.GetFinalProof(batch))).bytes
-        state = stand_in.check_final(wallet.genesis, PROFILE, batch, state, transactions, proof)
-        print(f"{name}/{sequence} is proved, and the state is 0x{state.hex()}", flush=True)
-
-
-if __name__ == "__main__":
-    if len(sys.argv) != 2:
-        sys.exit(__doc__)
-    asyncio.run(main(sys.argv[1]))
+if len(sys.argv) != 2:
+    sys.exit(__doc__)
+for number in itertools.count():
+    if not (lines := b"".join(itertools.islice(sys.stdin.buffer, 1000))):
+        break
+    call("PUT", f"/v1/batches/{number}?label=lines+from+{1000 * number + 1}", lines)
+    proved = call("GET", f"/v1/proofs?from={number}")
+    print(f"{proved['label']} are proved, and the state is {proved['admission']['end']}", flush=True)

@@ -41,7 +41,7 @@ pub(crate) struct Failure {
     pub(crate) code: String,
     pub(crate) message: String,
     #[serde(skip_serializing_if = "Option::is_none")]
-    retry_after_ms: Option<Span>,
+    pub(crate) retry_after_ms: Option<Span>,
 }
 
 impl Failure {

@@ -60,7 +60,7 @@ pub(crate) fn unreadable(path: &Path, error: &io::Error) -> Failure {
     Failure::unreadable("cannot_read", error, message)
 }
 
-fn unwritable(path: &Path, error: &io::Error) -> Failure {
+pub(crate) fn unwritable(path: &Path, error: &io::Error) -> Failure {
     let message = format!("cannot write {}: {error}; choose another path", path.display());
     Failure::bad_input("cannot_write", message)
 }

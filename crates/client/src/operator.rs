@@ -215,7 +215,8 @@ impl Operator {
             }
         }
         let now = self.signer.client().seal_time().await?;
-        let (admission, upload) = self.admit(now, options, transactions, witness).await?;
+        let (admission, upload) =
+            self.submit_as(self.next, now, options, transactions, witness).await?;
         upload.stored().await?;
         self.next.sequence = self.next.sequence.next();
         Ok(admission)
@@ -231,31 +232,34 @@ impl Operator {
         transactions: &Transactions,
         witness: impl Fn(u16) -> Bytes + Send + Sync + 'static,
     ) -> Result<(Admission, WitnessUpload), Error> {
-        let admitted = self.admit(sealed_at, options, transactions, witness).await?;
+        let admitted = self.submit_as(self.next, sealed_at, options, transactions, witness).await?;
         self.next.sequence = self.next.sequence.next();
         Ok(admitted)
     }
 
-    async fn admit(
+    /// Does as [`Operator::submit_sealed`] for a caller that numbers its batches itself, and leaves
+    /// [`Operator::next_sequence`] as it is. A repeat of an accepted `batch` gets its admission again.
+    pub async fn submit_as(
         &self,
+        batch: BatchId,
         sealed_at: Timestamp,
         options: BatchOptions,
         transactions: &Transactions,
         witness: impl Fn(u16) -> Bytes + Send + Sync + 'static,
     ) -> Result<(Admission, WitnessUpload), Error> {
-        let Self { signer, lookahead, next: batch, .. } = self;
-        let (submission, data) = signer.draw_up(options, *batch, transactions, sealed_at).await?;
+        let Self { signer, lookahead, .. } = self;
+        let (submission, data) = signer.draw_up(options, batch, transactions, sealed_at).await?;
         let window = self.registration.window.into();
         signer.client().upload_line.prepare_for(window);
         let (upload, stage) =
-            WitnessUpload::start(signer, (*batch, window <= SHORT_DEADLINE), transactions, witness);
+            WitnessUpload::start(signer, (batch, window <= SHORT_DEADLINE), transactions, witness);
         let head_start =
             lookahead.take(&submission, signer).await.map(|seen| HeadStart { seen, stage: &stage });
         let look_ahead = |it: &Admission| lookahead.expect_successor(submission, it.end);
         let admission = signer.settle_batch(submission, &data, head_start, &look_ahead).await?;
         stage.send_replace(Acceptance::Agreed);
         look_ahead(&admission);
-        self.own.lock().add(*batch, options.tree);
+        self.own.lock().add(batch, options.tree);
         Ok((admission, upload))
     }
 

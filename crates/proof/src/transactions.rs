@@ -71,6 +71,11 @@ impl Transactions {
         Ok(Self { encoded, count, plan, first_is_own: false })
     }
 
+    /// The same for the bytes of a batch that was [sealed](Self::sealed_for), which sealing leaves as they are.
+    pub fn decode_sealed(encoded: Bytes) -> Result<Self, InvalidTransactions> {
+        Ok(Self { first_is_own: true, ..Self::decode(encoded)? })
+    }
+
     /// These transactions under `plan`. The batch's digest, and so its signature, covers the plan.
     pub fn with_plan(&self, plan: Plan) -> Result<Self, InvalidTransactions> {
         let encoded = [self.without_plan().bytes(), &PLAN_MARKER[..], &plan.encode()].concat();

@@ -35,7 +35,7 @@ impl Market {
         let (urls, mut operators) = (cluster.urls().join(","), Vec::new());
         for (name, mut command) in [
             ("heron", Command::new(env!("CARGO_BIN_EXE_submit-loop"))),
-            ("osprey", python.script("python/rollup.py")),
+            ("osprey", python.script("tests/python/signing_operator.py")),
         ] {
             operators
                 .push((name, Program::start(command.arg(name).env("COPPICE_RPC_URL", &urls))?));
@@ -113,7 +113,7 @@ async fn python_takes_the_urls_that_dev_prints_and_gives_up_on_a_wrong_address()
     let plain = &cluster.genesis().coordinators[0].rpc_url;
     let wrong = plain.replace("//", &format!("//{}@", Address::ZERO));
     for (url, is_right) in [(plain, true), (&wrong, false)] {
-        let mut command = python.script("python/rollup.py");
+        let mut command = python.script("tests/python/signing_operator.py");
         command.arg("osprey").env("COPPICE_RPC_URL", url).stdin(Stdio::null()).kill_on_drop(true);
         let output = timeout(Duration::from_mins(3), command.output()).await??;
         let errors = String::from_utf8(output.stderr)?;

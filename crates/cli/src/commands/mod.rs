@@ -131,7 +131,7 @@ impl Command {
             Self::Node(_)
                 | Self::Prover(prover::Command::Run(_))
                 | Self::Worker(worker::Command::Run(_))
-                | Self::Rollup(rollup::Command::Monitor(_))
+                | Self::Rollup(rollup::Command::Monitor(_) | rollup::Command::Serve(_))
                 | Self::Dev(_)
                 | Self::Drill(_)
                 | Self::Bridge(bridge::Command::Relay(_) | bridge::Command::Watch(_))

@@ -2,6 +2,7 @@
 
 mod backend;
 mod backend_names;
+mod batch;
 mod card;
 mod ethereum;
 mod keystore;
@@ -20,6 +21,7 @@ use coppice_market::Span;
 
 pub(crate) use backend::BackendOptions;
 pub(crate) use backend_names::misnamed_backend;
+pub(crate) use batch::{BatchFlags, PreparedBatch, batch_size_limit};
 pub(crate) use card::parse_card;
 pub(crate) use ethereum::{BridgeOptions, EthereumOptions, GasOptions, bridge_in};
 pub(crate) use keystore::{KeystoreOptions, Wallets, Whose};
@@ -32,7 +34,7 @@ pub(crate) use profile::{ProfileOptions, parse_settings, read_program};
 pub(crate) use report::{ReportOptions, conclude};
 pub(crate) use scenario::ScenarioOptions;
 pub(crate) use signer::{NOTHING_SENT, OrderOptions, SignerOptions};
-pub(crate) use transactions::Format;
+pub(crate) use transactions::{FILE_BYTES_PER_BATCH_BYTE, Format, SMALL_FILE_BYTES};
 
 /// Reads `3500ms`, `90s` or `7m30s`.
 pub(crate) fn parse_span(text: &str) -> Result<Span, humantime::DurationError> {

@@ -1,5 +1,6 @@
 //! The file in which an operator states a batch's plan, and the witnesses that it names.
 
+use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 
 use bytes::Bytes;
@@ -13,6 +14,9 @@ use crate::files;
 #[serde(deny_unknown_fields)]
 pub(crate) struct PlanFile {
     leaves: Vec<Leaf>,
+    /// The witnesses by name, if they came with the plan. No file is read then.
+    #[serde(skip)]
+    in_memory: Option<BTreeMap<String, Bytes>>,
 }
 
 #[derive(Deserialize)]
@@ -39,6 +43,22 @@ impl PlanFile {
         Ok(file)
     }
 
+    /// A plan whose leaves name these `witnesses`, and no files.
+    pub(crate) fn with_witnesses(json: &[u8], witnesses: BTreeMap<String, Bytes>) -> Outcome<Self> {
+        let plan =
+            serde_json::from_slice(json).map_err(|error| Failure::bad_input("bad_plan", error));
+        Ok(Self { in_memory: Some(witnesses), ..plan? })
+    }
+
+    fn load(&self, witness: &Path) -> Outcome<Bytes> {
+        let Some(witnesses) = &self.in_memory else {
+            return Ok(files::read_at_most(witness, MAX_WITNESS_BYTES)?.into());
+        };
+        let name = witness.to_string_lossy();
+        let missing = || Failure::bad_input("bad_plan", format!("no part is named {name:?}"));
+        witnesses.get(&*name).cloned().ok_or_else(missing)
+    }
+
     pub(crate) fn tree(&self) -> Option<Tree> {
         Tree::new(self.leaves.len().try_into().ok()?)
     }
@@ -46,8 +66,7 @@ impl PlanFile {
     /// `transactions` under this plan. Each witness is read and hashed, and not kept in memory.
     pub(crate) fn apply(&self, transactions: &Transactions) -> Outcome<Transactions> {
         let name = |leaf: &Leaf| {
-            let bytes =
-                leaf.witness.as_deref().map(|it| files::read_at_most(it, MAX_WITNESS_BYTES));
+            let bytes = leaf.witness.as_deref().map(|it| self.load(it));
             Ok(bytes.transpose()?.map(|bytes| Blob::of(&bytes)))
         };
         let witnesses: Vec<_> = self.leaves.iter().map(name).collect::<Outcome<_>>()?;
@@ -62,8 +81,6 @@ impl PlanFile {
     /// One leaf's witness. A file that has gone or changed since [`PlanFile::apply`] fails its upload.
     pub(crate) fn witness(&self, leaf: u16) -> Bytes {
         let path = self.leaves[usize::from(leaf)].witness.as_deref();
-        path.and_then(|it| files::read_at_most(it, MAX_WITNESS_BYTES).ok())
-            .unwrap_or_default()
-            .into()
+        path.and_then(|it| self.load(it).ok()).unwrap_or_default()
     }
 }

@@ -12,10 +12,10 @@ use crate::failure::{Exit, Failure, Outcome};
 use crate::files;
 
 /// A file of up to so many bytes is read before the network is asked for its limit.
-const SMALL_FILE_BYTES: u64 = 1 << 20;
+pub(crate) const SMALL_FILE_BYTES: u64 = 1 << 20;
 /// No file is read beyond this many times the limit of a batch. Hexadecimal takes two bytes for each
 /// of the batch's, and the third is for spaces and blank lines.
-const FILE_BYTES_PER_BATCH_BYTE: u64 = 3;
+pub(crate) const FILE_BYTES_PER_BATCH_BYTE: u64 = 3;
 
 /// So many lines are enough to tell that a file is in hexadecimal.
 const HEX_SAMPLE_LINES: usize = 100;

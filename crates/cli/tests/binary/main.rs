@@ -29,6 +29,7 @@ mod prover;
 mod releases;
 mod restored;
 mod rollbacks;
+mod serve;
 mod settlement;
 mod sim;
 mod slips;

@@ -9,6 +9,7 @@ mod list;
 mod monitor;
 mod offer;
 mod register;
+mod serve;
 mod set_terms;
 mod settle;
 mod show;
@@ -40,6 +41,8 @@ pub(crate) enum Command {
     Check(check::Arguments),
     /// Serve a rollup's metrics, for Prometheus to alert on
     Monitor(monitor::Arguments),
+    /// Take a rollup's batches over local HTTP, and stream back their checked proofs
+    Serve(serve::Arguments),
     /// Deploy a rollup's contract on Ethereum
     Deploy(deploy::Arguments),
     /// Take a rollup's final batches to its contract
@@ -60,6 +63,7 @@ impl Command {
             Self::Show(arguments) => show::run(arguments, output).await,
             Self::Check(arguments) => check::run(arguments, output).await,
             Self::Monitor(arguments) => monitor::run(arguments, output).await,
+            Self::Serve(arguments) => serve::run(arguments, output).await,
             Self::Deploy(arguments) => deploy::run(arguments, output).await,
             Self::Settle(arguments) => settle::run(arguments, output).await,
             Self::Announce(arguments) => announce::run(arguments, output).await,

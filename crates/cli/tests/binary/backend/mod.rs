@@ -4,7 +4,7 @@ mod cluster;
 mod conformance;
 mod false_batches;
 mod gpus;
-mod programs;
+pub(crate) mod programs;
 mod restarts;
 mod supervision;
 mod terms;

@@ -14,12 +14,17 @@ use crate::network::{Network, VM_FLAG};
 use crate::user::{BAD_INPUT, FAILED, Terminal, User};
 
 /// No lease runs out in a test.
-const ENDLESS: (&str, u64) = ("lease_allowance", 3_600_000);
-const ZERO: State = State(Digest::ZERO);
-const PROGRAMS: [&str; 2] = ["transactions witness print", "witness transactions"];
+pub(crate) const ENDLESS: (&str, u64) = ("lease_allowance", 3_600_000);
+pub(crate) const ZERO: State = State(Digest::ZERO);
+pub(crate) const PROGRAMS: [&str; 2] = ["transactions witness print", "witness transactions"];
 
 /// Writes a batch, its plan and its witnesses, as a rollup's batcher does. Returns the end state.
-fn prepare(operator: &User, program: &'static str, start: State, witnesses: &[Bytes]) -> State {
+pub(crate) fn prepare(
+    operator: &User,
+    program: &'static str,
+    start: State,
+    witnesses: &[Bytes],
+) -> State {
     let transactions = Transactions::new(["one", "two", "three"]).unwrap();
     let program = GuestProgram::new(program.into());
     let plan = ExampleVm::plan(&program, start, &transactions, witnesses).unwrap();
@@ -36,7 +41,7 @@ fn prepare(operator: &User, program: &'static str, start: State, witnesses: &[By
     plan.leaves.last().unwrap().after.unwrap()
 }
 
-fn operator(network: &Network) -> User {
+pub(crate) fn operator(network: &Network) -> User {
     let operator = network.newcomer();
     operator.write("first.guest", PROGRAMS[0]);
     operator.write("second.guest", PROGRAMS[1]);
@@ -45,7 +50,7 @@ fn operator(network: &Network) -> User {
     operator
 }
 
-fn prover(network: &Network) -> (Terminal, User) {
+pub(crate) fn prover(network: &Network) -> (Terminal, User) {
     let owner = network.newcomer();
     owner.run(&format!("coppice prover init --slots 2{VM_FLAG}"));
     (owner.start("coppice prover run"), owner)

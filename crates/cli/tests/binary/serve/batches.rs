@@ -1,0 +1,94 @@
+//! Batches go in, and checked proofs come out.
+
+use std::fs;
+
+use nix::sys::signal::Signal;
+use serde_json::json;
+
+use super::{Endpoint, assert_refused, balance, insist, operator, serve, succeed, try_call};
+use crate::backend::programs;
+use crate::network::{Network, VM_FLAG};
+use crate::user::BAD_INPUT;
+
+#[test]
+fn a_number_holds_one_batch_and_its_proof_comes_back_in_order() {
+    let network = Network::start(1);
+    let operator = operator(&network);
+    let _service = serve(&operator, "");
+    let mut proofs = try_call(&operator, "GET /v1/proofs?from=0", b"").unwrap();
+    let first = succeed(&operator, "PUT /v1/batches/0?label=blocks+1-9", b"a\nb\n");
+    succeed(&operator, "PUT /v1/batches/1", b"doomed\n");
+
+    let paid = balance(&operator);
+    assert_eq!(succeed(&operator, "PUT /v1/batches/0?label=blocks+1-9", b"a\nb\n"), first);
+    assert_refused(&operator, "PUT /v1/batches/0", b"other\n", (409, "batch_conflict"));
+    assert_refused(&operator, "PUT /v1/batches/3", b"early\n", (409, "sequence_gap"));
+    assert_refused(&operator, "PUT /v1/batches/2?max_fee=1", b"dear\n", (409, "fee_too_high"));
+    assert_eq!(balance(&operator), paid);
+
+    let receipt = succeed(&operator, "DELETE /v1/batches/1", b"");
+    assert_refused(&operator, "PUT /v1/batches/1", b"doomed\n", (410, "abandoned"));
+    let second = "PUT /v1/batches/1?epoch=1&format=hex&leaves=3&work_per_leaf=1ms,2ms,3ms";
+    succeed(&operator, second, b"0x00ff\n");
+    assert_eq!(succeed(&operator, "DELETE /v1/batches/1", b""), receipt);
+    assert_refused(&operator, "PUT /v1/batches/2", b"stale\n", (409, "wrong_epoch"));
+    let standing = succeed(&operator, "GET /v1/rollup", b"");
+    assert_eq!((&standing["next_sequence"], &standing["epoch"]), (&json!(2), &json!(1)));
+
+    let _prover = network.prover();
+    let [zero, one] = [(); 2].map(|()| proofs.line().unwrap());
+    assert_eq!((&zero["label"], &zero["admission"]), (&json!("blocks 1-9"), &first));
+    assert_eq!((&one["sequence"], &one["admission"]["start"]), (&json!(1), &first["end"]));
+    succeed(&operator, "PUT /v1/batches/2?epoch=1&rewind_to=0", b"after the reorganisation\n");
+    assert_eq!(proofs.line().unwrap()["admission"]["start"], first["end"]);
+    operator.run("coppice batch proof demo/0 --out zero.proof");
+    let proof = hex::encode(fs::read(operator.path("zero.proof")).unwrap());
+    assert_eq!(zero["proof"], format!("0x{proof}"));
+}
+
+#[test]
+fn no_proof_is_given_that_was_not_checked_against_the_caller_s_bytes() {
+    let network = Network::start(1);
+    let (operator, _prover) = (operator(&network), network.prover());
+    let mut service = serve(&operator, "");
+    operator.run("echo elsewhere | coppice batch submit -");
+    let code = || insist(&operator, "GET /v1/proofs?from=0", b"")["error"]["code"].clone();
+    assert_refused(&operator, "PUT /v1/batches/0", b"other\n", (409, "batch_conflict"));
+    assert_eq!(code(), "pruned");
+
+    succeed(&operator, "PUT /v1/batches/0", b"elsewhere\n");
+    assert!(code().is_null());
+    assert_eq!(service.stop(Signal::SIGTERM), Some(0));
+    assert!(Endpoint::of(&operator).is_err());
+    operator.run("sed -i s/elsewhere/elsewhera/ served/batches/*");
+    let _service = serve(&operator, "");
+    assert_eq!(code(), "pruned");
+    succeed(&operator, "PUT /v1/batches/0", b"elsewhere\n");
+    assert!(code().is_null());
+}
+
+#[test]
+fn a_program_s_batch_comes_as_a_form_with_its_plan_and_witnesses() {
+    let network = Network::with_vm(1, &[programs::ENDLESS]);
+    let operator = programs::operator(&network);
+    let witnesses = [vec![1; 3_000_000].into(), "".into(), "short".into()];
+    let end = programs::prepare(&operator, programs::PROGRAMS[0], programs::ZERO, &witnesses);
+    operator.fails("coppice rollup serve own --dir served", BAD_INPUT, "bad_backend");
+    let service = operator.start(&format!("coppice rollup serve own --dir served{VM_FLAG}"));
+    service.read_until("Serving own");
+
+    let Endpoint { place, token } = Endpoint::of(&operator).unwrap();
+    let put = |witnesses: &[usize]| {
+        let parts = witnesses.iter().map(|leaf| format!(" -F witness-{leaf}=@witness-{leaf}"));
+        operator.run(&format!(
+            "curl -sS -X PUT -H 'Authorization: Bearer {token}' -F transactions=@batch.txt \
+             -F plan=@plan.json{} http://{place}/v1/batches/0",
+            String::from_iter(parts)
+        ))
+    };
+    // That file is in the service's working directory, and must not be read.
+    assert!(put(&[0, 1]).contains(r#""code":"bad_plan""#));
+    assert_eq!(put(&[0, 1, 2]), put(&[2, 1, 0]));
+    let _prover = programs::prover(&network);
+    assert_eq!(succeed(&operator, "GET /v1/proofs?from=0", b"")["admission"]["end"], json!(end));
+}
