@@ -50,6 +50,7 @@ Many entries end with the exact rules and rare cases that the manual leaves out.
 
 ## Proofs, clients and the command line
 
+- [A rollup in any language: a local service, and labels](rollup-service.md)
 - [Proof systems declare their costs, and a majority signs them](declarations.md)
 - [A panel waits until the deadline for every member that has not had the job](panel-waits-for-its-members.md)
 - [A prover runs a leaf first, and an objection costs only that rollup's offers](objections.md)
