@@ -56,7 +56,7 @@ async def main(name: str):
         transactions = stand_in.sealed([line.removesuffix(b"\n") for line in lines])
         await submit(wallet, batch, state, encode_transactions(transactions))
         await anext(final)
-        proof = (await wallet.network.call(lambda stub: stub.GetFinalProof(batch))).bytes
+        proof = (await wallet.network.call(lambda stub, id=batch: stub.GetFinalProof(id))).bytes
         state = stand_in.check_final(wallet.genesis, PROFILE, batch, state, transactions, proof)
         print(f"{name}/{sequence} is proved, and the state is 0x{state.hex()}", flush=True)
 
