@@ -106,6 +106,7 @@ impl Storage {
             self.history.start_afresh().await?;
             // The new table does not call for what the store's volumes lack.
             self.cold.iter().for_each(Cold::doubt_inventory);
+            self.copy_catalog_to_table().await?;
         }
         Ok(())
     }

@@ -11,7 +11,7 @@ use std::{sync::atomic::Ordering::Relaxed, time::Duration};
 
 use coppice_coordinator::machine::disk::{Change, Disk, Table};
 use coppice_market::{Event, Pot};
-use coppice_testbed::{PATIENCE, eventually};
+use coppice_testbed::{Mood, PATIENCE, eventually};
 use futures::FutureExt;
 use tokio::time::Instant;
 
@@ -75,6 +75,22 @@ async fn a_wiped_node_is_whole_without_copying_what_is_in_its_store() {
     scene.world.until_whole(2).await;
     assert!(traffic() - before + scene.table_bytes(2).await < stored / 8);
     scene.check_alone(2).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_table_that_replaces_a_damaged_one_has_the_catalog_too() {
+    let mut scene = Scene::of(3, 3, 15).await;
+    wait(30).await;
+    let stored = scene.status(2).stored_bytes;
+    assert!(stored > 0);
+    scene.world.disks[2].with(|disk| disk.has_rotten_table = true);
+    scene.refusals(2).await;
+    assert!(scene.world.node(2).health().is_damaged);
+    scene.world.until_whole(2).await;
+    scene.set_mood(Mood::Fails);
+    scene.world.restart(2).await;
+    wait(1).await;
+    assert_eq!(scene.status(2).stored_bytes, stored);
 }
 
 #[tokio::test(start_paused = true)]

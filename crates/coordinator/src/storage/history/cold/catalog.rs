@@ -269,6 +269,19 @@ impl Storage {
         rows.is_ok() || self.history.is_damaged()
     }
 
+    /// Gives a table that has started afresh its copy, since only a change of the catalog would.
+    pub(in crate::storage) async fn copy_catalog_to_table(&self) -> Result<(), Stopped> {
+        let Some(cold) = &self.cold else { return Ok(()) };
+        let view = self.history.view().await?;
+        // A false catalog is cleared before this mark is, and adoption then installs the next.
+        let is_false = self.history.doubts.lock().has_false_catalog;
+        let signed = cold.signed.lock().clone();
+        if is_false || signed.is_empty() {
+            return Ok(());
+        }
+        view.change(vec![Change::Put(Key::Catalog.encode(), signed)]).await
+    }
+
     /// Makes `catalog` the current one: in the store, and only then in the table and in memory. So the
     /// store's copy names all that the table has ever given up.
     ///
