@@ -122,8 +122,9 @@ impl Stakes {
         if let Some(node) = nodes.iter().max_by_key(|node| node.inspect(|_, applied| applied)) {
             node.inspect(|market, _| {
                 self.note_leases(market, now);
-                // A sound majority has every blob.
-                if majorities.is_empty() {
+                // A sound majority has every blob, unless one of it is still repairing an old disk.
+                let is_whole = |node: &usize| world.host(*node).has_everything();
+                if !majorities.iter().any(|nodes| nodes.iter().all(is_whole)) {
                     self.note_lacks(world, market, is_sound);
                 }
             });
