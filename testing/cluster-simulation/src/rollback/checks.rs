@@ -131,6 +131,11 @@ impl Books {
         let compared = compare(*length, std::mem::take(readings));
         compared.map(|()| true).map_err(broke("one_ledger"))
     }
+
+    /// Call it while something is amiss. A member that leaves service refuses its reading, so all read again.
+    pub(super) fn reopen(&mut self) {
+        self.readings = None;
+    }
 }
 
 fn read_ledgers(world: &World) -> (usize, BTreeMap<usize, Reading>) {

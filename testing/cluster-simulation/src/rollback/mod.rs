@@ -76,7 +76,8 @@ fn play(world: &World, clients: &mut Clients, record: &RefCell<Record>) -> Resul
                 let trouble = trouble.unwrap_or("no payment or read is answered".into());
                 return Err(broke("progress")(anyhow!(trouble)));
             }
-            _ => {}
+            Some(_) => books.reopen(),
+            None => {}
         }
     }
     Ok(())
