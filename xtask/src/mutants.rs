@@ -6,10 +6,14 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
+use std::io::{BufRead, BufReader};
 use std::path::{Path, PathBuf};
-use std::process::Command;
+use std::process::{Command, Stdio};
+use std::sync::Mutex;
+use std::thread::{self, available_parallelism};
+use std::time::Instant;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use serde::Deserialize;
 
 use crate::check::{OTHER_SEEDS, SEEDS_PER_CHECK};
@@ -18,6 +22,8 @@ use crate::{cargo_command, files, target_directory};
 /// The environment variable that names the bug that is switched on.
 const SWITCH: &str = "COPPICE_MUTANT";
 const SIMULATION: &str = "coppice-cluster-simulation";
+/// Of each trial. They are few, since the seeds or tests that run beside the first to fail are wasted.
+const THREADS: usize = 4;
 
 /// A patch that names text instead of lines, so that it outlives changes around it.
 #[derive(Deserialize)]
@@ -79,25 +85,45 @@ pub(crate) fn hunt(root: &Path, named: &[&str]) -> Result<()> {
         "name each mutant as its file in testing/mutants/ is named"
     );
 
+    let hunts = Vec::from_iter(
+        mutants.iter().flat_map(|(name, it)| it.caught_by.iter().map(move |by| (name, it, by))),
+    );
     let scratch = Scratch::copy(root, planted)?;
-    let (mut controls, mut misses) = (BTreeSet::new(), 0);
-    for (name, mutant) in &mutants {
-        eprintln!("==> {}", mutant.bug);
-        for instrument in &mutant.caught_by {
-            let alarm = scratch.alarm(&Trial::named(instrument), name)?;
-            println!("{name:<28} {instrument:<24} {}", alarm.as_deref().unwrap_or("MISSED"));
-            misses += usize::from(alarm.is_none());
-            controls.extend(alarm.map(|alarm| Trial::named(instrument).narrowed_to(&alarm)));
-        }
-    }
-    for control in controls {
-        eprintln!("==> {control:?}, with no bug switched on");
+    scratch.build(hunts.iter().map(|(.., instrument)| Trial::named(instrument)))?;
+    let controls = side_by_side(hunts, |(name, Mutant { bug, .. }, instrument)| {
+        let (trial, began) = (Trial::named(instrument), Instant::now());
+        let alarm = scratch.alarm(&trial, name)?;
+        let (took, missed) = (began.elapsed().as_secs(), format!("MISSED: {bug}"));
+        println!("{name:<32} {took:>4} s  {instrument}: {}", alarm.as_ref().unwrap_or(&missed));
+        Ok(alarm.map(|alarm| trial.narrowed_to(&alarm)))
+    })?;
+    let misses = controls.iter().filter(|it| it.is_none()).count();
+    eprintln!("==> the same seeds and tests, with no bug switched on");
+    side_by_side(BTreeSet::from_iter(controls.into_iter().flatten()), |control| {
         let alarm = scratch.alarm(&control, "")?;
-        ensure!(alarm.is_none(), "it fails anyway: {}", alarm.unwrap_or_default());
-    }
+        alarm.map_or(Ok(()), |alarm| bail!("{control:?} fails with no bug: {alarm}"))
+    })?;
     ensure!(misses == 0, "{misses} times a bug went unnoticed; strengthen the instrument");
     eprintln!("==> every bug was caught");
     Ok(())
+}
+
+/// Runs as many `trials` at once as fill the cores. An error stops no other trial, and all are reported.
+fn side_by_side<T, R: Send>(
+    trials: impl IntoIterator<Item = T, IntoIter: Send>,
+    run: impl Fn(T) -> Result<R> + Sync,
+) -> Result<Vec<R>> {
+    let (waiting, width) = (Mutex::new(trials.into_iter()), available_parallelism()?.get());
+    let next = || waiting.lock().expect("a trial does not panic").next();
+    let results = thread::scope(|scope| {
+        let work = |_| scope.spawn(|| Vec::from_iter(std::iter::from_fn(&next).map(&run)));
+        let workers = Vec::from_iter((0..width.div_ceil(THREADS)).map(work));
+        Vec::from_iter(workers.into_iter().flat_map(|it| it.join().expect("it does not panic")))
+    });
+    let errors = results.iter().filter_map(|it| it.as_ref().err());
+    let errors = Vec::from_iter(errors.map(|error| format!("{error:#}")));
+    ensure!(errors.is_empty(), "{}", errors.join("\n"));
+    results.into_iter().collect()
 }
 
 /// One use of an instrument.
@@ -123,7 +149,8 @@ impl Trial {
             alarm.strip_prefix("seed ").and_then(|rest| rest.split(' ').next()?.parse().ok());
         match (self, seed) {
             (Trial::Test(test), _) => {
-                Trial::Test(format!("{} {alarm}", test.split(' ').next().unwrap_or(&test)))
+                let name = alarm.split(' ').next().unwrap_or(alarm);
+                Trial::Test(format!("{} {name}", test.split(' ').next().unwrap_or(&test)))
             }
             (all, seed) => seed.map_or(all, |first| Trial::Simulation { first, seeds: 1 }),
         }
@@ -132,6 +159,8 @@ impl Trial {
 
 /// A copy of the tree, with a build of its own.
 struct Scratch {
+    /// The original, where cargo runs, so that it has the same settings as for any other build.
+    root: PathBuf,
     tree: PathBuf,
     build: PathBuf,
 }
@@ -141,7 +170,7 @@ impl Scratch {
     fn copy(root: &Path, mut planted: BTreeMap<PathBuf, String>) -> Result<Scratch> {
         let home = target_directory(root).join("mutants");
         let tree = home.join("tree");
-        for original in files(root)?.into_iter().chain([root.join(".cargo/config.toml")]) {
+        for original in files(root)? {
             let copy = tree.join(original.strip_prefix(root)?);
             let contents = planted
                 .remove(&original)
@@ -156,43 +185,53 @@ impl Scratch {
                 fs::remove_file(copy)?;
             }
         }
-        Ok(Scratch { tree, build: home.join("build") })
+        Ok(Scratch { root: root.into(), tree, build: home.join("build") })
     }
 
-    /// What the instrument has to complain of, with this `bug` switched on. Failing to compile or being
-    /// killed does not count.
+    /// Builds all that the `trials` run.
+    fn build(&self, trials: impl Iterator<Item = Trial>) -> Result<()> {
+        let targets = BTreeSet::from_iter(trials.map(|trial| match trial {
+            Trial::Test(test) => format!("--test {}", test.split(' ').next().unwrap_or(&test)),
+            // With a test among the targets, the crates get the same features as for the other tests.
+            Trial::Simulation { .. } => format!("--bin {SIMULATION} --test replay"),
+        }));
+        eprintln!("==> building with every bug planted");
+        let built = self.cargo(&format!("build {}", Vec::from_iter(targets).join(" "))).output()?;
+        ensure!(built.status.success(), "{}", String::from_utf8_lossy(&built.stderr));
+        Ok(())
+    }
+
+    /// The instrument's first complaint, with this `bug` switched on. Being killed does not count.
     fn alarm(&self, trial: &Trial, bug: &str) -> Result<Option<String>> {
         let mut command = match trial {
-            Trial::Test(test) => {
-                self.build(&format!("test --test {test} --no-run"))?;
-                self.cargo(&format!("test --test {test}"))
-            }
+            Trial::Test(test) => self.cargo(&format!("test --test {test}")),
             Trial::Simulation { first, seeds } => {
-                // With a test among the targets, the crates get the same features as for the other tests.
-                self.build(&format!("build --bin {SIMULATION} --test replay"))?;
                 let mut command = Command::new(self.build.join("debug").join(SIMULATION));
                 command.args(format!("--fail-fast --first {first} --seeds {seeds}").split(' '));
                 command
             }
         };
-        let ran = command.env(SWITCH, bug).output()?;
-        let said = String::from_utf8_lossy(&ran.stdout);
-        let complaint = said.lines().find_map(|line| match line.strip_prefix("test ") {
-            Some(result) => result.strip_suffix(" ... FAILED"),
-            None => line.starts_with("seed ").then_some(line),
+        let threads = THREADS.to_string();
+        command.env(SWITCH, bug);
+        command.env("RAYON_NUM_THREADS", &threads).env("RUST_TEST_THREADS", &threads);
+        let mut child = command.stdout(Stdio::piped()).stderr(Stdio::null()).spawn()?;
+        let said = BufReader::new(child.stdout.take().expect("it is piped")).lines();
+        let complaint = said.map_while(Result::ok).find_map(|line| {
+            let test = line.strip_prefix("test ").and_then(|it| it.strip_suffix(" ... FAILED"));
+            test.map(str::to_owned).or_else(|| line.starts_with("seed ").then_some(line))
         });
-        ensure!(ran.status.success() || complaint.is_some(), "{trial:?} ended with {}", ran.status);
-        Ok(complaint.map(str::to_owned))
-    }
-
-    fn build(&self, arguments: &str) -> Result<()> {
-        let built = self.cargo(arguments).output()?;
-        ensure!(built.status.success(), "{}", String::from_utf8_lossy(&built.stderr));
-        Ok(())
+        if complaint.is_some() {
+            // The tests that cargo leaves behind end at their next line, since the pipe is closed.
+            child.kill()?;
+        }
+        let status = child.wait()?;
+        ensure!(status.success() || complaint.is_some(), "{trial:?} with `{bug}`: {status}");
+        Ok(complaint)
     }
 
     fn cargo(&self, arguments: &str) -> Command {
-        let mut command = cargo_command(&self.tree, &format!("{arguments} --locked --workspace"));
+        let mut command = cargo_command(&self.root, &format!("{arguments} --locked --workspace"));
+        command.arg("--manifest-path").arg(self.tree.join("Cargo.toml"));
         command.env("CARGO_TARGET_DIR", &self.build);
         command
     }

@@ -87,7 +87,7 @@ impl Release {
         homes(root).join(&self.version)
     }
 
-    /// Builds the program, and returns its path.
+    /// Builds the program, unless it has been built from the same commit, and returns its path.
     ///
     /// All releases share the workspace's intermediate files, so a dependency is built once. Cargo
     /// tells their own crates apart by the version alone.
@@ -97,18 +97,22 @@ impl Release {
             version != env!("CARGO_PKG_VERSION"),
             "raise the workspace's version past {version}"
         );
-        eprintln!("==> building release {version}, from commit {commit}");
         self.unpack(root)?;
-        let built = run(&mut self.cargo(root, profile.build()));
-        built.with_context(|| format!("cannot build release {version}"))?;
-        Ok(self.home(root).join(profile.folder()).join("coppice"))
+        let program = self.home(root).join(profile.folder()).join("coppice");
+        if !program.exists() {
+            eprintln!("==> building release {version}, from commit {commit}");
+            let built = run(&mut self.cargo(root, profile.build()));
+            built.with_context(|| format!("cannot build release {version}"))?;
+        }
+        Ok(program)
     }
 
     fn cargo(&self, root: &Path, arguments: &str) -> Command {
         // From inside the source, cargo would join both `.cargo/config.toml` files' flags.
         let mut cargo = cargo_command(root, arguments);
         cargo.arg("--manifest-path").arg(self.source(root).join("Cargo.toml"));
-        cargo.env("CARGO_BUILD_BUILD_DIR", target_directory(root));
+        // These files never change, so an incremental cache would only fill the disk.
+        cargo.env("CARGO_BUILD_BUILD_DIR", target_directory(root)).env("CARGO_INCREMENTAL", "0");
         cargo.env("CARGO_TARGET_DIR", self.home(root)).env("COPPICE_COMMIT", &self.commit);
         cargo
     }
