@@ -25,4 +25,4 @@ its streak of misses counts from when it was due. A prover that claims before it
 
 **Test.** `a_gateway_that_swallows_a_renewal_and_a_pass_costs_no_bond_on_a_new_disk` and `a_staller_that_feigns_a_slow_download_holds_a_job_no_longer_under_timeout`
 now pass unchanged. `extra_time_protects_the_bond_and_keeps_the_job_from_nobody` is new. Two tests of the inference were replaced, with the same sizes and times, by
-`a_claim_gets_the_extra_time_that_it_states_but_only_for_a_real_line` and `a_daemon_of_the_first_release_has_time_for_two_downloads_whether_or_not_its_renewal_came`.
+`a_claim_gets_the_extra_time_that_it_states_but_only_for_a_real_line` and `a_prover_that_states_no_time_has_time_for_two_downloads_whether_or_not_its_renewal_came`.

@@ -38,8 +38,7 @@ const RESTORE_SEEDS: Range<u64> = 30_000_000..40_000_000;
 const FAILING_DISK_SEEDS: Range<u64> = 40_000_000..50_000_000;
 /// These give each coordinator remote workers, which fail too, and check who loses stake.
 const WORKER_SEEDS: Range<u64> = 50_000_000..60_000_000;
-/// Those of them that also drain workers whose reads fail, or whose coordinators restart. The odd
-/// ones' workers end a drain as those of release 0.2.0 do.
+/// Those of them that also drain workers whose reads fail, or whose coordinators restart.
 const DRAIN_SEEDS: Range<u64> = 55_000_000..WORKER_SEEDS.end;
 /// These cut gateways off as they pass placed proofs on, and check the last call and who loses stake.
 const STRANDING_SEEDS: Range<u64> = 60_000_000..70_000_000;

@@ -43,9 +43,7 @@ pub trait AnchorStore: Send + Sync {
     async fn stamp(&self, word: Option<Timestamp>) -> io::Result<()>;
 
     /// The digests of the changes that the anchor gave up for rivals, under release 0.3.0.
-    fn overruled(&self) -> BTreeSet<Digest> {
-        BTreeSet::new()
-    }
+    fn overruled(&self) -> BTreeSet<Digest>;
 
     /// The promotions that were saved last. The anchor may have passed them since.
     fn promotions(&self) -> Vec<Promotion>;
@@ -84,6 +82,7 @@ pub trait AnchorStore: Send + Sync {
 pub struct MemoryAnchors {
     anchor: Mutex<Anchor>,
     stamp: Mutex<Stamp>,
+    overruled: BTreeSet<Digest>,
     promotions: Mutex<Vec<Promotion>>,
     forewarning: Mutex<Option<Proposal>>,
     generation: Option<Generation>,
@@ -98,6 +97,7 @@ impl MemoryAnchors {
         Self {
             anchor: Mutex::new(anchor),
             stamp,
+            overruled: BTreeSet::new(),
             promotions,
             forewarning: Mutex::default(),
             generation,
@@ -120,6 +120,11 @@ impl MemoryAnchors {
     /// The same store, with this `stamp`.
     pub fn with_stamp(self, stamp: Stamp) -> Self {
         Self { stamp: stamp.into(), ..self }
+    }
+
+    /// The same store, as release 0.3.0 left it when it had given up these changes.
+    pub fn with_overruled(self, overruled: BTreeSet<Digest>) -> Self {
+        Self { overruled, ..self }
     }
 
     /// The same store, once the node has been shown `generation`.
@@ -161,6 +166,10 @@ impl AnchorStore for MemoryAnchors {
     async fn stamp(&self, word: Option<Timestamp>) -> io::Result<()> {
         *self.stamp.lock() = Stamp { is_intact: true, word, ..Stamp::default() };
         Ok(())
+    }
+
+    fn overruled(&self) -> BTreeSet<Digest> {
+        self.overruled.clone()
     }
 
     fn promotions(&self) -> Vec<Promotion> {

@@ -416,3 +416,16 @@ async fn founders_that_have_forked_stop_serving_once_the_newcomers_reach_them() 
     stage.roll_back_on(&[0, 1, 2, 3, 4]).await;
     stage.assert_paid(&[0, 1, 2, 3, 4], payee).await;
 }
+
+/// Two of three have lost their data, and the founder is told to trust a disk from before the others joined.
+#[tokio::test(start_paused = true)]
+async fn a_restored_founder_that_is_first_to_trust_its_disk_waits_for_the_last_copy() {
+    let (mut stage, mut backups, payee) = grow_from_one().await;
+    stage.all_behave(&[1, 2], CutOff);
+    stage.trusts_disks = true;
+    stage.swap_disks(0, backups.pop().map(|it| it.1)).await;
+    sleep(Duration::from_secs(120)).await;
+    stage.cut_power(&[2]).await;
+    stage.swap_disks(1, None).await;
+    stage.assert_paid(&[0, 1, 2], payee).await;
+}

@@ -53,6 +53,7 @@ mod notices;
 mod old_disks;
 mod operating;
 mod overload;
+mod overruled;
 mod own_stake;
 mod programs;
 mod punctual;

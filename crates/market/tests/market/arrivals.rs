@@ -36,7 +36,7 @@ fn wait_for_the_slash(world: &mut World, lease: &Assignment) {
 }
 
 #[test]
-fn a_arrival_counts_only_for_a_request_that_the_lease_s_prover_has_signed() {
+fn an_arrival_counts_only_for_a_request_that_the_lease_s_prover_has_signed() {
     let (mut world, ada, _) = two_leases();
     let genuine = LeaseRequest::from(&world.delivery(&ada, true).signed);
     let mut is_taken = |request| {

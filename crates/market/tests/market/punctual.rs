@@ -186,7 +186,7 @@ fn a_lease_stays_open_while_a_coordinator_still_works_on_its_proof() {
 }
 
 #[test]
-fn a_arrival_that_is_withdrawn_saves_no_lease_though_it_is_replayed() {
+fn an_arrival_that_is_withdrawn_saves_no_lease_though_it_is_replayed() {
     let (mut world, ada, _) = two_expired_leases();
     receive_delivery(&mut world, 5, &ada);
     let request = world.delivery(&ada, true).signed.digest;
@@ -343,7 +343,7 @@ fn a_slash_waits_for_a_majority_s_word_on_the_grace_and_only_a_majority_saves_a_
 }
 
 #[test]
-fn a_arrival_needs_no_more_care_once_its_lease_has_been_given_back() {
+fn an_arrival_needs_no_more_care_once_its_lease_has_been_given_back() {
     let (mut world, ada, _) = two_expired_leases();
     let Command::GiveBack(report) =
         receive_give_back(&mut world, 3, &ada, ada.time_allowed - Span(1))

@@ -151,9 +151,9 @@ fn a_claim_gets_the_extra_time_that_it_states_but_only_for_a_real_line() {
     assert_eq!(granted(900_000, None), 0);
 }
 
-/// Such a daemon states no time. It passes on the first offer, and claims the next whatever its length.
+/// Such a prover passes on the first offer, and claims the next whatever its length.
 #[test]
-fn a_daemon_of_the_first_release_has_time_for_two_downloads_whether_or_not_its_renewal_came() {
+fn a_prover_that_states_no_time_has_time_for_two_downloads_whether_or_not_its_renewal_came() {
     for delay in [STEP, Span::seconds(5)] {
         let granted = [900_000, 80_000].map(|bytes| {
             let mut world = with_a_leaf_for_ada(bytes);
