@@ -26,6 +26,7 @@ The outside cases that they name were scripts for real processes. Commit `388aef
 - [A batch became final though its proof could never be read](final-before-safe.md)
 - [Six failed requests made a wiped node overwrite its catalog](unread-catalog-overwritten.md)
 - [A node said that it was whole before it had looked into its store](whole-before-seeing-the-store.md)
+- [The table that replaced a damaged one had no catalog](new-table-without-a-catalog.md)
 - [A blob that moved slowly could be pruned at both ends](moved-blob-pruned-twice.md)
 - [A late copy of an upload marked a program as stored that nobody had](late-copy-of-a-programs-upload.md)
 - [After one power cut to all, no node had the ledger or the final proofs](power-cut-loses-history.md)
@@ -330,7 +331,6 @@ The outside cases that they name were scripts for real processes. Commit `388aef
 
 ## Slashes
 
-- [A staller was excused, and the simulation saw no ground](staller-excused-after-a-rollback.md)
 - [An honest daemon made a span good with another span's proof](two-spans-with-one-top.md)
 - [A stalled span can be made good with one merge](span-made-good-by-one-merge.md)
 - [A give-back that all had in the free time was slashed](give-back-overtakes-its-receipts.md)
@@ -492,6 +492,8 @@ The outside cases that they name were scripts for real processes. Commit `388aef
 - [The history checker took a repeated claim for a new lease](repeated-claim-taken-for-a-grant.md)
 - [The simulation took a node that kept being killed for sound](liveness-check-missed-kills.md)
 - [The simulation demanded a slash that the rules excuse](check-forgot-missing-inputs.md)
+- [A staller was excused, and the simulation saw no ground](staller-excused-after-a-rollback.md)
+- [The simulation took a refused read for a second ledger](refused-read-taken-for-a-fork.md)
 - [The case `lost_change` failed when one founder had not joined the fork](founder-missed-the-fork.md)
 - [Tests could hang with no limit, or fail for starting too early](tests-hang-or-race.md)
 - [The check could fail on a newer Rust](unpinned-toolchain.md)

@@ -41,7 +41,7 @@ These have no test:
 - If another program keeps taking every free byte of a node's disk, the log uses up the space that the node has set aside (its *ballast*).
   By calculation, the node stores proofs for about 20 minutes,
   and after about an hour it waits for space.
-- In seed 90000116 of the simulation, a stalled leaf of a tight batch costs no stake, amid a restart, a wiped disk and rollbacks. [It was probably excused by the rules](staller-excused-after-a-rollback.md).
+- Coordinators no longer pass on the changes that 0.3.0 overruled. So the proof of one stops a member that lacks `anchor.overruled`, until that file is copied to it. `the_same_proofs_stop_a_member_that_has_not_overruled_them` shows the stop.
 
 ## Late batches, and fairness
 
