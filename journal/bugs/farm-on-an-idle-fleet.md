@@ -10,4 +10,4 @@ The farm announces only the plain stand-in, which with spans only four small rol
 What it no longer catches is a stop that only lowers its siblings' rank. The documents allow that: a farm shares the blame.
 
 **Seed 31's other two failures.** The doctored record for this assertion counts as missed, since the true one breaks it already. And `new_price` never happened: with five minutes to make good, the amendment was due at 367 s of the lease clock.
-That clock lost 55 s to outages, so the price came into force at 422 s, just after the last batch. The market did right, and a run of 420 s leaves too little room. So `finch` now submits one more batch, once the load has ended and the price is in force.
+That clock lost 55 s to outages, so the price came into force at 422 s, just after the last batch. The market did right, and a run of 420 s leaves too little room. A late give-back can put it off for ten minutes more, as in seed 2001. So if the load misses the new price, the run waits for it after the rest, and `finch` submits one more batch.

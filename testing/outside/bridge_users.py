@@ -4,7 +4,7 @@ from collections.abc import Awaitable, Callable
 
 import stock
 from actors import Tasks
-from chain import DEAD, METRICS, USERS, Bridged, address_in, hexed
+from chain import DEAD, METRICS, USERS, Bridged, address_in, height, hexed
 from wire import *
 
 ALERTS = pathlib.Path(__file__).resolve().parents[2] / "deploy/prometheus/bridge-alerts.yml"
@@ -191,6 +191,8 @@ class BridgeUsers:
         async def is_frozen() -> bool: return (await self.status()).is_frozen
         heal = await cluster.strike_lines(dict.fromkeys(cluster.present, "no ethereum"), casher.rng)
         await asyncio.to_thread(cluster.deposit, PAYEES[0], 777)
+        mined = await asyncio.to_thread(height, cluster.port, "latest") + 1
+        while await asyncio.to_thread(height, cluster.port, "finalized") < mined: await asyncio.sleep(0.2)
         await self.command("bridge freeze", "--for-good", *guardian)
         heal()
         self.me.note("caught up", None, await eventually(is_frozen), "the freeze")

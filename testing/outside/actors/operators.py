@@ -11,7 +11,7 @@ ROLLUPS = {"kestrel": (5, 0, 120_000, 40, 200, 4, 1, [1, 7, 31, 33, 2000]), "mos
            "wren": (3, 0, 120_000, 5, 1200, 1, 2, [1, 9, 40]),  # Abandons and rewinds.
            "osprey": (2, 20_000, 600_000, 200, 200, 2, 1, [1, 9, 300]),  # Has long proofs, uneven trees and witnesses.
            "plover": (2, 0, 120_000, 3, 400, 1, 1, [1, 9]),  # Changes its terms, its hot keys and its owner.
-           "finch": (2, 0, 120_000, 2, 200, 1, 1, [9]),  # Has one batch that only the farm may take, and one at the new price.
+           "finch": (2, 0, 120_000, 2, 200, 1, 1, [9]),  # Has one batch that only the farm may take, and perhaps one at the new price.
            "swift": (2, 0, 5000, 2, 1200, 1, 1, [1, 20])}  # Uses the command line.
 
 

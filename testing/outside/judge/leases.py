@@ -17,7 +17,7 @@ def offers(r, want):
         want(not c.who.startswith("unstaked"), "P17 no stake, no offer", key)
         want(offer.machine == (c.who.replace("/", "-") if c.who.startswith(("farm", "hot")) else ""), "P42 a lease is told only to its machine", key, c.who)
     if not r.rested: return
-    latest, load_ends = {c.who: c.start for c, _ in r.told}, r.calls["setup"][0].end + r.setup["seconds"]
+    latest, load_ends = {c.who: c.start for c, offer in r.told if batch_key(offer.lease.job.batch) != LAST_BATCH}, r.calls["setup"][0].end + r.setup["seconds"]
     announced = sorted(r.good("announce", "announce_conditional"), key=lambda c: c.start)
     for who, joined in first((c.who, c.start) for c in announced if not c.who.startswith(tuple(CONDITIONS))).items():
         if joined < load_ends - 60 and not who.startswith("hot"): want(who in latest, "P17 a newcomer gets work", who)  # A hot key may not last that minute.

@@ -60,7 +60,7 @@ def recoveries(r, want):
     limit = max([r.calls["setup"][0].end + r.setup["seconds"], *(c.end for c in r.calls["recovery"])]) + REST_LIMIT + r.make_good
     then = min((c.answer.lease_time for c in r.good("GetMarket") if c.start > limit), default=max(c.answer.lease_time for c in r.good("GetMarket")))
     for key, lease in r.leases.items() if r.rested else []:
-        if not lease.HasField("term"): continue
+        if not lease.HasField("term") or key[:2] == LAST_BATCH: continue
         may_wait = key in r.in_doubt and lease.ended_at <= lease.term.expires_at + 1000 * (LONGEST_DOUBT + CLOCK_SLACK)
         want(lease.ended_at <= then or may_wait, "P24 only a lease in doubt outlasts the rest, and for ten minutes at most", key)
     for c in r.calls["drain"]: want(c.answer["status"] == 0, "P97 a worker drains when it is asked to", c.request, c.answer)
