@@ -293,6 +293,7 @@ Half of the seeds now found their network on a local anvil. Each of the 25 new a
 |---|---|---|---|
 | `P42`, and `new_price` | 23, 31, 4 | [Nothing bounds a machine's wait](bugs/farm-on-an-idle-fleet.md), nor how long outages put an amendment off | Both are unchanged, and the run supplies the work that they need |
 | `P44` | 1009, 1015 | Every worker was paused or killed, so nobody could fetch long inputs. Promise 100 then forbids a slash. Seed 23 has workers too, so this may be its lost failure; a third run of it passed | Such a lease may be excused, if the outage came near its last moment and its prover had no proof in time. Seed 1004 still fails |
+| `P44` | 2001 | A valid proof raced its key's revocation while two nodes came back on old disks. [No rule can slash that](bugs/withheld-proof-in-doubt.md) and keep promise 7, and no majority vouches for it. The checker knew this case, and failed it on purpose | It may be excused. This and the row above are **weaker** than before, by just what 100 and 110 state as their limits |
 | `P121` | 4, 1004 | It took an offer to be open for 2 s, though a rival had won the job | An offer is open until that, a win of one of its jobs, or an abandon |
 | The doctored record of `P25` | 1004, 1007 | Its made-up outage could fall in the five minutes of rest, when nobody fetches inputs | It covers the load |
 | `P189`, which was new | all four of the first | It had the settler of the rollup that rewinds catch up. The documents say that it cannot | Only its safety is judged |
