@@ -52,6 +52,8 @@ struct Group {
     by_ticket: PagedSet<(u64, MachineId)>,
     by_trial: PagedSet<(LeaseTime, MachineId)>,
     by_owner: PagedSet<MachineId>,
+    /// Those that have never had an offer, by their owner and then by their turn for a trial.
+    untried: PagedSet<(u32, LeaseTime, MachineId)>,
     /// Those whose score is worse than their pace, by their pace.
     distrusted: PagedSet<(Ratio, MachineId)>,
     /// The servers, by the logarithm of their free slots. That is their *width*.
@@ -113,6 +115,9 @@ impl IdleIndex {
         );
         shift(&mut group.by_ticket, states, |it| Some((it.ticket, id)));
         shift(&mut group.by_owner, states, |_| Some(id));
+        shift(&mut group.untried, states, |it| {
+            (!it.is_offered).then_some((id.prover, it.trial_at, id))
+        });
         shift(&mut group.by_trial, states, |it| Some((it.trial_at, id)));
         shift(&mut group.distrusted, states, |it| {
             Some((it.record.pace.get().filter(|&pace| Some(pace) < it.score)?, id))
@@ -262,6 +267,13 @@ impl<'a> Idle<'a> {
     pub(crate) fn owed_a_trial(self, now: LeaseTime) -> Option<MachineId> {
         let first = self.groups().filter_map(|group| group.by_trial.first()).min();
         first.filter(|(at, _)| *at <= now).map(|&(_, id)| id)
+    }
+
+    /// The owner's machines that have never had an offer, each with its turn for a trial, the earliest first.
+    pub(crate) fn untried(self, prover: u32) -> impl Iterator<Item = (LeaseTime, MachineId)> {
+        let first = (prover, LeaseTime::default(), MachineId::default());
+        let later = self.merged(move |group| group.untried.range(first..));
+        later.take_while(move |it| it.0 == prover).map(|&(_, turn, id)| (turn, id))
     }
 
     /// The fastest few whose misses count against them, each with its pace.

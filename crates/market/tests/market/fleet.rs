@@ -45,6 +45,12 @@ impl Fleet {
         Fleet::in_world(World::without_rollups(&Fleet::genesis()), provers, extra, STAKE)
     }
 
+    /// It has no rollup and no prover yet.
+    pub(crate) fn with_spans() -> Fleet {
+        let genesis = Genesis { span_systems: [system()].into(), ..Fleet::genesis() };
+        Fleet::in_world(World::without_rollups(&genesis), 0, Span::ZERO, STAKE)
+    }
+
     fn in_world(world: World, provers: u8, extra: Span, stake: Amount) -> Fleet {
         let mut fleet = Fleet {
             world,

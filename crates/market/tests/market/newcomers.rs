@@ -1,7 +1,9 @@
 //! In a fleet with idle machines a new prover gets its first job only as a trial.
 
+use std::collections::BTreeSet;
+
 use coppice_market::*;
-use coppice_proof::Work;
+use coppice_proof::{Capabilities, Work};
 
 use crate::fleet::Fleet;
 use crate::world::*;
@@ -84,4 +86,49 @@ fn a_fast_machine_that_refuses_the_rollup_and_has_missed_offers_stops_no_offer()
     assert_eq!(fleet.world.market.offers_made(), offers + 2);
     fleet.wait(Span::seconds(120));
     assert_eq!(fleet.late("tern"), 0);
+}
+
+/// Ada's first machine has proved itself beside some `rivals`. She then starts 39 more, all with so many
+/// `slots`. Returns how many of those have had an offer after 30 s, with a batch in every 10.
+fn new_machines_at_work(rivals: u8, slots: u32, speed: u64) -> usize {
+    let mut fleet = Fleet::with_spans();
+    let start = |fleet: &mut Fleet, prover, number: u32| {
+        let machine = Some(number.to_string().parse().unwrap());
+        let usual = Announcement::new(1, slots, vec![system()]);
+        let said = Announcement { machine, capabilities: Capabilities::ALL, ..usual };
+        fleet.apply(Command::Announce(signed(prover, said))).unwrap();
+    };
+    for prover in (10..10 + rivals).map(address).chain([ADA]) {
+        fleet.world.order(prover, Instruction::Stake(FUNDS.scaled(1, 2))).unwrap();
+        fleet.honest.insert(prover);
+        start(&mut fleet, prover, 0);
+    }
+    fleet.speeds.insert(ADA, speed);
+    let terms = Registration { backlog_limit: 40, ..registration(kestrel(0).rollup, 6) };
+    fleet.world.order(OPERATOR, Instruction::Register(terms)).unwrap();
+    prove_batches(&mut fleet, 20);
+    assert!(fleet.world.market.prover(ADA).unwrap().tally.won > 0);
+
+    let seen = fleet.world.events.len();
+    (1..40).for_each(|number| start(&mut fleet, ADA, number));
+    prove_batches(&mut fleet, 3);
+    let offers = fleet.world.events[seen..].iter().filter_map(|it| match it {
+        Event::Offered(offer) if offer.prover() == ADA => offer.machine,
+        _ => None,
+    });
+    BTreeSet::from_iter(offers.filter(|name| name.to_string() != "0")).len()
+}
+
+#[test]
+fn each_new_machine_of_a_proven_farm_has_work_within_30_seconds() {
+    for (rivals, slots, speed) in
+        [(60, 2, 100), (15, 8, 100), (60, 2, 150), (60, 8, 150), (0, 8, 100)]
+    {
+        assert_eq!(new_machines_at_work(rivals, slots, speed), 39, "{rivals} of {slots} slots");
+    }
+}
+
+#[test]
+fn new_names_bring_no_work_to_a_farm_that_is_too_slow_to_get_any() {
+    assert_eq!([2, 8].map(|slots| new_machines_at_work(60, slots, 50)), [0, 0]);
 }

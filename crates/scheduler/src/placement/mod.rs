@@ -9,6 +9,7 @@
 //! | a merge with a [notice](crate::notices) | the one that has the notice |
 //! | a batch's first few merges, which have the most slack | one that is owed a trial |
 //! | a job that finds only slow machines idle | one that is owed a trial, and may be fast |
+//! | a job whose best machine has an untried sibling | that sibling |
 //! | a job that the trusted machines would make late | a far faster one, whatever its misses |
 //! | a job that has failed three times, or seems hard | that of any prover with few misses and time for it, by lot |
 //! | a thrifty batch's job | any that has time for it, by lot |
@@ -306,7 +307,10 @@ impl<'a> Candidate<'a> {
             return Some(Decision::Offer(self.id, machine, Purpose::Trial));
         }
         (!should_wait && self.leaves_room(best)).then(|| match self.job.offers {
-            0 => offer(self.spare(best).unwrap_or(best)),
+            0 => match self.trial_for_sibling(best) {
+                Some(machine) => Decision::Offer(self.id, machine, Purpose::Trial),
+                None => offer(self.spare(best).unwrap_or(best)),
+            },
             1 => offer(best),
             _ => offer(self.best_by_lot(score).unwrap_or(best)),
         })

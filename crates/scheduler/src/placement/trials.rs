@@ -5,7 +5,7 @@
 
 use super::Candidate;
 use crate::calendar::Calendar;
-use crate::fleet::Machine;
+use crate::fleet::{Machine, Scored};
 use crate::forecast::Forecast;
 use crate::{MachineId, Ratio, Slots};
 
@@ -14,6 +14,9 @@ const BATCHES_PER_TURN: [u64; 2] = [4, 16];
 
 /// While jobs queue, a distrusted server whose last job went well may have a trial on one in so many of its slots.
 const SLOTS_PER_TRIAL: u32 = 4;
+
+/// A proven owner's new machines may be tried so many turns early. In the long run it gets no more trials by that.
+const EARLY_TURNS: u64 = 64;
 
 impl Candidate<'_> {
     /// The machine that has been owed a trial for longest, and may take this job. A barred machine gets
@@ -55,6 +58,20 @@ impl Candidate<'_> {
         owed.filter(|_| {
             self.has_slack_on(forecast.usual_pace() * margin) && self.can_afford_a_trial()
         })
+    }
+
+    /// A new machine of the owner whose proven machine is the `best` for the job. The job was that owner's
+    /// anyway, so this trial takes no work from a rival. An owner with misses or slow machines gets none.
+    pub(super) fn trial_for_sibling(&self, (best, proven): Scored) -> Option<MachineId> {
+        let Forecast { params, fleet, now, .. } = self.forecast;
+        let horizon = now.lease + params.first_trial_interval.scaled(EARLY_TURNS, 1);
+        let untried = self.idle.untried(proven.prover).take(params.search_limit);
+        let (_, new) = untried.take_while(|it| it.0 <= horizon).find(|it| self.may_take(it.1))?;
+        let is_proven = fleet.get(proven).record.confirmed_pace() == Some(best);
+        let slowest = best.max(self.forecast.usual_pace()) * params.slack_machine;
+        let is_alike = fleet.get(new).score.is_none_or(|it| it <= slowest);
+        let has_room = || self.leaves_room((fleet.score(new, params), new));
+        (is_proven && is_alike && self.can_afford_a_trial() && has_room()).then_some(new)
     }
 
     /// For a job that finds only slow machines idle, one that is owed a trial and may be fast. That
