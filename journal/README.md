@@ -119,6 +119,8 @@ Many entries end with the exact rules and rare cases that the manual leaves out.
 - [An operator caps its fee, and a prover sets conditions](naming-a-price.md)
 - [Several hot keys, withdrawals at work, and a rollup's change of operator](keys-and-owners.md)
 - [Rewards refill a farm's stake](refilling-stake.md)
+- [A proven farm's new machines](new-machines.md)
+- [The price follows the load](price.md)
 - [A rollup changes its terms](changing-terms.md)
 - [What users see of the bridge, and the whole on real processes](showing-the-bridge.md)
 - [A review of the bridge, which is no audit](bridge-review.md)

@@ -44,7 +44,7 @@ be exact outside the market, because offers to two machines are claimed at the s
 
 **A drain** is an announcement of no slots under an instance that no daemon draws. The daemon is fenced as by a rival, sees that instance, and ends with 0. So the market has no new rule.
 
-**New machines wait for minutes, and that is open.** We tried giving a new machine a job for which a sibling with no misses was chosen, for up to 256 names ahead of their turns.
+**New machines waited for minutes,** [until later](new-machines.md). We tried giving a new machine a job for which a sibling with no misses was chosen, for up to 256 names ahead of their turns.
 In 30 s, 39 of 39 had a job, where 2 had (2 slots each) or none (8 slots), and the attacks on names still did not pay. It sought them among the machines with no score.
 New names have since come to inherit a score, and with 2 slots it then found only 2, so it needs another index.
 

@@ -56,7 +56,7 @@ export async function overviewPage(_, { signal, draw }) {
     const coming = amendmentsOf(rulebook).filter(amendment => amendment.isOpen);
     draw('Overview',
       heading({ title: ['Overview of ', name(networkName(network))], ...verdict(market.headroom, rulebook, cluster, [...atRisk, ...surveys.flatMap(it => it.batches)]) }),
-      capacity(market, rulebook),
+      capacity(market),
       coming.length > 0 && card('Coming amendments', link('#/rules', 'All rules'), amendmentTable(coming)),
       surveys.length
         ? h('div.tiles', {}, surveys.map(tile))
@@ -105,13 +105,13 @@ function verdict(headroom, { systems }, { voters, serving }, batches) {
   return say('On time', 'proved', 'Every rollup is on course for its deadlines.');
 }
 
-function capacity({ headroom: { provers, slots, busy_slots, waiting_jobs, open_batches }, supply }, { rules }) {
+function capacity({ headroom: { provers, slots, busy_slots, waiting_jobs, open_batches }, supply, price }) {
   const load = Number(busy_slots) / Number(slots) || 0;
   return figures(
     ['Load', [percent(load), meter(load, 'working')], `${count(busy_slots)} of ${plural(slots, 'slot')} busy`],
     ['Provers', count(provers), link('#/provers', 'ready or at work')],
     ['Backlog', plural(open_batches, 'batch', 'batches'), `${plural(waiting_jobs, 'job')} without a prover`],
-    ['Price', money(rules.find(rule => rule.name === 'price').value), link('#/rules', 'for a second of work')],
+    ['Price', money(price), link('#/rules', 'for a second of work')],
     ['In escrow', count(supply.escrowed), `${money(supply.burnt)} burnt so far`]);
 }
 

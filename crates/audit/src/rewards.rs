@@ -2,9 +2,10 @@
 //!
 //! History does not keep a leaf's work, which its operator may declare. But the recursive stand-in's final
 //! proof carries it. A backend's does not, so its rewards are bounded only by the batch's fee.
+//! Nor does history keep a batch's price, but that follows from its work and its fee.
 
 use coppice_client::Error;
-use coppice_market::{Amount, BatchRecord};
+use coppice_market::{Amount, BatchRecord, Rules};
 use coppice_proof::{Position, StandIn, StandInSettings};
 
 use crate::books::{Books, Reward};
@@ -28,10 +29,17 @@ pub(crate) async fn flaws(
     else {
         return Ok(vec![format!("{batch} paid for a span, and its final proof shows none")]);
     };
-    let rules = history.at(admitted);
+    let work = |job: Position| match job.is_leaf() {
+        true => leaves[usize::from(job.index)],
+        false => settings.merge_work,
+    };
+    let fee = record.admission.fee;
+    let fee_under = |rules: &Rules| rules.fees(&profile, tree, None, work, 0).fee;
+    let Some(rules) = priced_to(fee, history.at(admitted), fee_under) else {
+        return Ok(vec![format!("{batch} paid a fee of {fee}, which no allowed price gives")]);
+    };
     let earns = |job: Position| {
-        let work = if job.is_leaf() { leaves[usize::from(job.index)] } else { settings.merge_work };
-        let billed = rules.billed(profile.system, work);
+        let billed = rules.billed(profile.system, work(job));
         [rules.reward(billed), rules.reward(billed).saturating_add(rules.premium(billed))]
     };
     let rewards = books.addenda.unjudged[&batch].iter().filter(|it| tree.contains(it.top));
@@ -48,4 +56,18 @@ pub(crate) async fn flaws(
         })
     });
     Ok(flaws.collect())
+}
+
+/// The `rules` at the least price that they allow at which a batch has this `fee`. No reward falls as
+/// the price rises, so all prices that give one fee give the same rewards.
+fn priced_to(fee: Amount, rules: &Rules, fee_under: impl Fn(&Rules) -> Amount) -> Option<Rules> {
+    let (mut least, mut most) = (rules.price.0, rules.highest_price().0);
+    while least < most {
+        let middle = least.midpoint(most);
+        match fee_under(&rules.at_price(Amount(middle))) < fee {
+            true => least = middle + 1,
+            false => most = middle,
+        }
+    }
+    Some(rules.at_price(Amount(least))).filter(|it| fee_under(it) == fee)
 }

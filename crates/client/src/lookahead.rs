@@ -16,9 +16,9 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use coppice_market::{BatchContents, Blob, RefusalCode, Submission};
+use coppice_market::{BatchContents, Blob, QuoteQuery, Refusal, RefusalCode, Submission};
 use coppice_proof::{BatchId, Digest, State, Tree};
-use futures::future::RemoteHandle;
+use futures::future::{RemoteHandle, join, try_join};
 use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::time::{Instant, timeout};
@@ -134,9 +134,28 @@ async fn clear(signer: &Signer, expected: Submission) -> Result<Clearance, Error
         Err(Error::Api(refusal))
             if !refusal.is(RefusalCode::BacklogFull) && expected.data.size > 0 =>
         {
-            look(expected).await
+            Ok(try_join(look(expected), check_at_highest_price(signer, &expected)).await?.0)
         }
         answer => answer,
+    }
+}
+
+/// Refuses a `draft` that a rise of the price could put beyond its cap or the balance, while its clearance lasts.
+async fn check_at_highest_price(signer: &Signer, draft: &Submission) -> Result<(), Error> {
+    let (client, usual) =
+        (signer.client().trusting_one(), QuoteQuery::new(draft.batch.rollup, draft.data.size));
+    let quote = client.quote(QuoteQuery { tree: draft.tree, ..usual });
+    let (quote, account) = join(quote, client.account(signer.account())).await;
+    let needed = match quote {
+        // A look cannot know a backend's work either.
+        Err(error) if error.is(RefusalCode::UnknownWork) => return Ok(()),
+        quote => quote?.highest_fee,
+    };
+    let most = account?.balance.min(draft.max_fee.unwrap_or(needed));
+    if needed > most {
+        Err(Error::Api(Refusal::FeeTooHigh { needed, most }.into()))
+    } else {
+        Ok(())
     }
 }
 

@@ -15,6 +15,8 @@ const _: () = assert!(MAX_SLOTS.checked_mul(MAX_MACHINES_KEPT as u32).is_some())
 const MAX_SPAN_HEIGHT: u8 = 7;
 /// The lowest `work_scale`. Paces are in millionths too, and need two digits to tell machines apart.
 const LEAST_WORK_SCALE: u64 = 100;
+/// The highest `price_ceiling`. It is all that bounds what false work can make others pay.
+const MOST_PRICE_CEILING: u64 = 10 * Rules::FIXED_PRICE;
 /// The longest time that a rule may name. The coordinators and the provers set timers by them.
 const LONGEST_SPAN: Span = Span::seconds(366 * 24 * 60 * 60);
 
@@ -55,6 +57,9 @@ pub enum GenesisError {
     /// A system's work scale is out of range.
     #[error("`work_scale.{0}` is in millionths, and must be between {LEAST_WORK_SCALE} and {most}", most = Rules::FULL_WORK_SCALE)]
     WorkScale(SystemName),
+    /// The price ceiling is out of range.
+    #[error("`price_ceiling` is a multiple of `price`, in millionths, and must be between {least} and {MOST_PRICE_CEILING}", least = Rules::FIXED_PRICE)]
+    PriceCeiling,
     /// A work scale is for a system that the network lacks.
     #[error("`work_scale.{0}` is for no proof system of this network; check the name")]
     UnknownSystem(SystemName),
@@ -136,6 +141,9 @@ impl Rules {
         if let Some((&system, _)) = rules.work_scale.iter().find(|(_, it)| !allowed.contains(it)) {
             return Err(GenesisError::WorkScale(system));
         }
+        if !(Rules::FIXED_PRICE..=MOST_PRICE_CEILING).contains(&rules.price_ceiling) {
+            return Err(GenesisError::PriceCeiling);
+        }
         if rules.largest_leaf_bond() == Amount::ZERO {
             return Err(GenesisError::NothingAtStake);
         }
@@ -160,6 +168,8 @@ fn limits(rules: &Rules) -> Vec<(&'static str, u64, u64)> {
         unbonding_delay,
         // Prices saturate, and no balance covers one that has.
         price: _,
+        // It has a lower limit too.
+        price_ceiling: _,
         // It has a limit for each system.
         work_scale: _,
         minimum_stake: _,

@@ -72,6 +72,7 @@ mod notice;
 mod objection;
 mod panel;
 mod plan;
+mod price;
 mod proof_costs;
 mod provers;
 mod quote;
@@ -119,7 +120,7 @@ pub use settled::*;
 pub use verdict::*;
 pub use view::*;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use coppice_pages::{Page, PagedMap};
 use coppice_proof::{BatchId, SystemName};
@@ -135,6 +136,7 @@ use self::governance::Governance;
 use self::lease::GivenBack;
 use self::ledger::Ledger;
 use self::panel::Panels;
+use self::price::Meter;
 use self::provers::Provers;
 use self::rollup::Rollups;
 
@@ -151,7 +153,9 @@ pub struct Market {
     membership: Page<Membership>,
     governance: Page<Governance>,
     applied_consents: AppliedConsents,
-    /// Of the price in force and those of the open batches. A machine with a higher floor is priced out.
+    /// What each proof system's price follows.
+    meters: Page<BTreeMap<SystemName, Meter>>,
+    /// Of the posted prices and those of the open batches. A machine with a higher floor is priced out.
     highest_price: Amount,
     clock: Page<Clock>,
     ledger: Ledger,

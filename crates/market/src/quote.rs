@@ -120,6 +120,11 @@ pub struct Quote {
     pub likely_cost: Amount,
     /// What it would burn besides. It falls if a span of an earlier batch wins first.
     pub handling_fee: Amount,
+    /// What a second of its work would pay. A network of release 0.3 gives zero.
+    pub price: Amount,
+    /// The most that it could take from the balance until the rules are amended: both fees, at the highest price.
+    /// No load gets it refused under such a [`Submission::max_fee`]. A network of release 0.3 gives zero.
+    pub highest_fee: Amount,
     /// When it should be final. Nothing while no prover is available.
     pub estimate: Option<Timestamp>,
     /// When it would become late.
@@ -164,16 +169,13 @@ impl Market {
     pub fn quote(&self, query: &QuoteQuery) -> Result<Quote, Refusal> {
         let rollup = self.rollups.find(query.rollup)?;
         let (profile, tree) = profile_of_batch(&rollup.next_profile(), query.tree);
-        let rules = &*self.rules;
+        let rules = &self.priced_rules(profile.system);
         let work = work_of(query, rollup, tree)?;
 
-        let BatchFees { fee, handling_fee } = rollup.next_fees(
-            rules,
-            &profile,
-            tree,
-            work,
-            query.data_bytes.saturating_add(query.witness_bytes),
-        );
+        let bytes = query.data_bytes.saturating_add(query.witness_bytes);
+        let BatchFees { fee, handling_fee } = rollup.next_fees(rules, &profile, tree, work, bytes);
+        let dearest = self.rules.at_price(self.rules.highest_price());
+        let highest = dearest.fees(&profile, tree, rollup.next_declaration(), work, bytes);
         let rewards =
             tree.positions().map(|job| rules.reward(rules.billed(profile.system, work(job))).0);
         let least_cost = Amount(rewards.fold(0, u64::saturating_add));
@@ -202,6 +204,8 @@ impl Market {
             least_cost,
             likely_cost: most_cost.scaled(earned.0, escrowed.0).clamp(least_cost, most_cost),
             handling_fee,
+            price: rules.price,
+            highest_fee: highest.fee.saturating_add(highest.handling_fee),
             estimate: duration.map(|duration| time + duration),
             deadline,
             refusal: refusal.err().map(Into::into),

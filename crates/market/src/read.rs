@@ -265,7 +265,8 @@ impl Market {
 
     /// What a batch of this system would keep, if it were admitted now.
     pub(crate) fn tariff(&self, system: SystemName) -> Tariff {
-        self.rules.tariff(system, self.span_systems.contains(&system))
+        let tariff = self.rules.tariff(system, self.span_systems.contains(&system));
+        tariff.at_price(self.price(system))
     }
 
     /// Every blob that open work depends on. A program counts as its rollup's next batch's.

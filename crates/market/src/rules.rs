@@ -17,8 +17,10 @@ use crate::{Amount, Params, Policy, Span};
 pub struct Rules {
     /// When a job goes to more than one prover.
     pub policy: Policy,
-    /// The reward for one second of work.
+    /// The least reward for one second of work. [The price](crate::Market::price) rises from here with the load.
     pub price: Amount,
+    /// The most that it rises to, as a multiple of that, in millionths.
+    pub price_ceiling: u64,
     /// What a proof system's declared work counts as, in millionths, if not as all of it. It is for provers that
     /// are far faster than the reference. Rewards and bonds go by it, and so do times until machines are measured.
     pub work_scale: BTreeMap<SystemName, u64>,
@@ -74,6 +76,7 @@ impl Default for Rules {
         Rules {
             policy: Policy::default(),
             price: Amount(1_000),
+            price_ceiling: 1_666_666,
             work_scale: BTreeMap::new(),
             minimum_stake: Amount(1_000_000),
             registration_fee: Amount(100_000),
@@ -123,6 +126,10 @@ pub(crate) struct Tariff {
 }
 
 impl Tariff {
+    pub(crate) fn at_price(self, price: Amount) -> Tariff {
+        Tariff { price, ..self }
+    }
+
     /// What `declared` work is billed as.
     pub(crate) fn billed(&self, declared: Work) -> Work {
         Work(scale(declared.0, self.work_scale, Rules::FULL_WORK_SCALE))
@@ -163,6 +170,20 @@ impl Rules {
             scheduler: self.scheduler.sped_up(factor),
             ..self
         }
+    }
+
+    /// The [`price_ceiling`](Rules::price_ceiling) at which the price never moves.
+    pub const FIXED_PRICE: u64 = 1_000_000;
+
+    /// The most that a second of work can pay.
+    pub fn highest_price(&self) -> Amount {
+        self.price.scaled(self.price_ceiling, Self::FIXED_PRICE)
+    }
+
+    /// The rules for the fee and the rewards of a batch that is admitted at this `price`.
+    #[must_use]
+    pub fn at_price(&self, price: Amount) -> Rules {
+        Rules { price, price_ceiling: Self::FIXED_PRICE, ..self.clone() }
     }
 
     /// The [`work_scale`](Rules::work_scale) of a system whose work counts as it is declared.

@@ -76,6 +76,8 @@ fn only_a_network_of_the_present_format_begins_with_spans_and_no_key_says_so() {
     let new = GenesisFile { version: GenesisFile::new("", Vec::new()).version, ..old.clone() };
     let third = GenesisFile { version: 3, ..old.clone() };
     assert_eq!([&old, &third, &new].map(|it| it.market().rules.max_span_height), [0, 0, 5]);
+    let highest = [&old, &third, &new].map(|it| it.market().rules.highest_price().0);
+    assert_eq!(highest, [1_000, 1_000, 1_666]);
     assert!(new.id() == old.id() && !new.to_toml().contains("max_span_height"));
     assert_eq!(new.market().span_systems, [coppice_proof::StandIn::recursive_name()].into());
 }

@@ -3,6 +3,7 @@ import math
 
 from actors import CONDITIONS
 from record import *
+from .rollups import rates
 from .verdict import check
 
 
@@ -34,7 +35,7 @@ def caps_and_conditions(r, want):
         if not (most := parse(c.request.payload).action.submit_extended.max_fee) or not (b := r.batches.get(key := batch_key(action(c).submit.batch))): continue
         if c.answer is not None or c.refusal == "fee_too_high":
             want((b.admission.fee + b.admission.handling_fee <= most) == (c.answer is not None), "P135 a batch is refused just if it costs more than its cap", key, most)
-    prices = {batch_key(e.to.escrow): r.price_at(e.serial) for e in r.entries["fee"]}
+    prices = rates(r)
     for c, offer in r.told:
         if (wishes := CONDITIONS.get(c.who.partition("/")[0])) and (key := batch_key(offer.lease.job.batch)) in prices:
             want(rollup_of(key) not in wishes.get("refused_rollups", ()) and prices[key] >= wishes.get("min_price", 0), "P136 no offer breaks a machine's conditions", key, c.who)

@@ -1,11 +1,13 @@
 """Each rollup's events, batches, final proofs and fees."""
-import io, itertools, math
+import bisect, io, itertools, math
 from collections import Counter
 
 import carried
 from actors import ROLLUPS
 from record import *
 from .verdict import check
+
+PRICE_CEILING = 1_666_666  # The default rule, in millionths.
 
 
 @check
@@ -84,26 +86,46 @@ def batches(r, want):
         if c.who.startswith("auditor"): want(not c.answer["missing"], "P4 every node gives all that is kept for good", c.node, c.answer["missing"])
 
 
+def escrow(r: Record, rate: int, key: tuple, leaves: int, works: list[int] | None, time: float = math.inf) -> int:
+    """What a batch escrows at this price, by docs/economics.md."""
+    work = ROLLUPS[rollup_of(key)][4]
+    if rollup_of(key) == "plover": work = read_varint(io.BytesIO(r.rules(key, time).profile.settings))
+    return sum(max(each, 200) * rate // 1000 * 3 // 2 for each in [*(works or [work] * leaves), *[work // 2] * (leaves - 1)])
+
+
+def band(least: int) -> range:
+    """The prices that the load may give, while the rule `price` is `least`."""
+    return range(least, least * PRICE_CEILING // 10**6 + 1)
+
+
+def rates(r: Record) -> dict[tuple, int]:
+    """Each batch's price. History has only its fee, so this is the least allowed price that gives that much."""
+    def rate(key: tuple, prices: range) -> int:
+        if not (batch := r.batches.get(key)): return prices[0]
+        leaves, works = leaves_of(batch.admission), declared(r.transactions(key))
+        def fee(price: int) -> int: return escrow(r, price, key, leaves, works)
+        return prices[0] if fee(prices[0]) >= batch.admission.fee else prices[bisect.bisect_left(prices[:-1], batch.admission.fee, key=fee)]
+    return {(key := batch_key(e.to.escrow)): rate(key, band(r.price_at(e.serial))) for e in r.entries["fee"]}
+
+
 @check
 def fees(r, want):
     def price(rate, key, leaves, size, works, time=math.inf):
         """What is escrowed and what is burnt, by docs/economics.md."""
-        _, padding, _, _, work, *_ = ROLLUPS[rollup_of(key)]
-        if rollup_of(key) == "plover": work = read_varint(io.BytesIO(r.rules(key, time).profile.settings))
-        escrow = sum(max(each, 200) * rate // 1000 * 3 // 2 for each in [*(works or [work] * leaves), *[work // 2] * (leaves - 1)])
-        return escrow, 10_000 * (size + (2 * leaves - 1) * max(padding, 1024)) // 2**20
+        padding = ROLLUPS[rollup_of(key)][1]
+        return escrow(r, rate, key, leaves, works, time), 10_000 * (size + (2 * leaves - 1) * max(padding, 1024)) // 2**20
     def fits(key, found, prices):
         """Spans may have taken something off the handling fee: promise 163 has how much."""
         return any(found[0] == fee and (found[1] == handling or r.system(key) == RECURSIVE and found[1] < handling) for fee, handling in prices)
     saved, taken_off = Counter(), Counter()
     for c in r.good("GetQuote"):
         leaves = c.request.leaf_count or 2**(c.request.depth if c.request.HasField("depth") else ROLLUPS[c.request.rollup][0])
-        want(fits((c.request.rollup,), (c.answer.fee, c.answer.handling_fee), [price(rate, (c.request.rollup, c.answer.batch.sequence), leaves, c.request.data_bytes + c.request.witness_bytes, c.request.leaves, c.start) for rate in r.prices_during(c.start, c.end)]),
+        want(fits((c.request.rollup,), (c.answer.fee, c.answer.handling_fee), [price(rate, (c.request.rollup, c.answer.batch.sequence), leaves, c.request.data_bytes + c.request.witness_bytes, c.request.leaves, c.start) for least in r.prices_during(c.start, c.end) if (rate := c.answer.price or least) in band(least)]),
              "P31 a quote is exact", c.request.rollup, leaves)
-    charged = {batch_key(e.to.escrow): [r.price_at(e.serial)] for e in r.entries["fee"]}
+    charged, paid = {batch_key(e.to.escrow): [r.price_at(e.serial)] for e in r.entries["fee"]}, rates(r)
     for key, b in r.batches.items():
         works, size = declared(r.transactions(key)), b.data.size + witness_bytes(r.transactions(key))
-        prices = [price(rate, key, leaves_of(b.admission), size, works) for rate in charged.get(key, r.prices.values())]
+        prices = [price(rate, key, leaves_of(b.admission), size, works) for rate in ([paid[key]] if key in paid else r.prices.values())]
         want(fits(key, (b.admission.fee, b.admission.handling_fee), prices), "P31 the fees follow the formula", key)
         taken_off[rollup_of(key)] += prices[0][1] - b.admission.handling_fee
     for job, winner in r.winners.items():

@@ -1,6 +1,7 @@
 """Leases of several jobs."""
 from actors import NO_SPANS, OLD_KINDS, ROLLUPS
 from record import *
+from .rollups import rates
 from .verdict import Verdict, check
 
 
@@ -17,12 +18,12 @@ def offers_of_spans(r: Record, want: Verdict) -> None:
 @check
 def pay_for_spans(r: Record, want: Verdict) -> None:
     """Replays the rewards against a ledger of single jobs, by docs/economics.md."""
-    rates, paid = {batch_key(e.to.escrow): r.price_at(e.serial) for e in r.entries["fee"]}, set()
+    prices, paid = rates(r), set()
     for e in r.entries["reward"]:
         lease = r.leases.get(key := lease_key(e.reason.reward))
         if not lease or r.system(key) != RECURSIVE: continue
         new, work = [job for job in r.jobs_in(lease) if job not in paid], ROLLUPS[rollup_of(key)][4]
         works = declared(r.transactions(key[:2])) or defaultdict(lambda work=work: work)
-        rewards = [max(work // 2 if level else works[index], 200) * rates[key[:2]] // 1000 for *_, level, index in new]
+        rewards = [max(work // 2 if level else works[index], 200) * prices[key[:2]] // 1000 for *_, level, index in new]
         want(key[:4] in new and e.amount in (sum(rewards), sum(it * 3 // 2 for it in rewards)), "P161 each job is paid once, whichever spans overlap it", key, e.amount, rewards)
         paid.update(new)

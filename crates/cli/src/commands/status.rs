@@ -330,6 +330,9 @@ fn summary(market: &MarketStatus) -> Table {
         .field("provers", format!("{provers}, with {busy_slots} of {slots} slots in use"))
         .field("backlog", format!("{open_batches} batches; {waiting_jobs} jobs lack a prover"))
         .field("money", market.supply);
+    if market.price.0 > 0 {
+        table.field("price", format!("up to {} for a second of work", market.price));
+    }
     table
 }
 

@@ -7,9 +7,9 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use coppice_client::{Client, Connection, Dial, Error, Operator, Signer};
+use coppice_client::{BatchOptions, Client, Connection, Dial, Error, Operator, Signer};
 use coppice_market::{
-    Amount, BatchChange, BatchTerms, Blob, Instruction, RefusalCode, Registration, Span,
+    Amount, BatchChange, BatchTerms, Blob, Conditions, Instruction, RefusalCode, Registration, Span,
 };
 use coppice_proof::{Address, Digest, Plan, Sequence, State, Transactions};
 use coppice_protocol::{ErrorCode, Notice};
@@ -315,6 +315,30 @@ async fn a_full_backlog_and_spent_funds_still_leave_no_signature() {
     let amount = Amount(signer.client().account(signer.account()).await.unwrap().balance.0 - fee.0);
     signer.order(Instruction::Transfer { to: Address([7; 20]), amount }).await.unwrap();
     assert!(is_final(operator.submit(&transactions()).await, RefusalCode::InsufficientFunds));
+}
+
+#[tokio::test(start_paused = true)]
+async fn nor_does_a_cap_that_the_price_has_just_passed() {
+    let (stage, signer, mut operator) = near_operator(|line| line).await;
+    let quote = operator.quote(&transactions()).await.unwrap();
+    let within = |most| BatchOptions { max_fee: Some(most), ..Default::default() };
+    let cap = within((quote.fee + quote.handling_fee).scaled(11, 10));
+    operator.submit_with(cap, &transactions()).await.unwrap();
+    operator.abandon(Sequence(0)).await.unwrap();
+
+    let floor = Conditions { min_price: quote.price.scaled(3, 2), ..Conditions::default() };
+    let prover = Signer::new(signer.client().clone(), stage.hire("prover", 1).await);
+    let prover = prover.with_conditions(floor.clone());
+    let systems = stage.nodes[0].genesis().market().systems;
+    let said = prover.announcement(2, 1, systems.into_iter().collect());
+    signer.client().send(&prover.sign_announcement(said).await.unwrap()).await.unwrap();
+    while signer.client().market().await.unwrap().price < floor.min_price {
+        sleep(Duration::from_millis(100)).await;
+    }
+    let answer = operator.submit_with(cap, &transactions()).await;
+    assert!(matches!(&answer, Err(Error::Api(it)) if it.is(RefusalCode::FeeTooHigh)), "{answer:?}");
+    let admission = operator.submit_with(within(quote.highest_fee), &transactions()).await.unwrap();
+    assert_eq!(admission.fee, quote.fee.scaled(3, 2));
 }
 
 #[tokio::test(start_paused = true)]

@@ -147,7 +147,7 @@ impl Rollup {
     }
 
     /// The balance that is enough for one batch of `data_bytes` and its witnesses: its fee and its handling fee, with
-    /// no leaf counted below the registered work.
+    /// no leaf counted below the registered work, at the highest price.
     pub(crate) fn funds_for(
         &self,
         rules: &Rules,
@@ -161,6 +161,7 @@ impl Rollup {
             _ => settings.merge_work,
         };
         let bytes = data_bytes + leaves.len() as u64 * u64::from(self.witness_bytes);
+        let rules = rules.at_price(rules.highest_price());
         let BatchFees { fee, handling_fee } =
             rules.fees(profile, self.tree(sequence), None, work, bytes);
         fee + handling_fee

@@ -10,7 +10,7 @@ impl Market {
         if reading.serial != expected {
             return Err(Refusal::StaleReading { expected });
         }
-        let before = self.now();
+        let (before, lease_before) = (self.now(), self.lease_time());
         if self.clock.advance(reading, &self.rules) {
             self.scheduler.spare_leases(self.clock.returned_by());
         }
@@ -24,6 +24,7 @@ impl Market {
         self.ring_alarms();
         self.end_rests();
         self.enact_due_amendments();
+        self.follow_load(lease_before);
         self.hash_some_holdings();
         let Market { panels, rollups, provers, rules, clock, .. } = self;
         for (id, failing) in panels.advance(&reading, clock, rollups, provers, rules) {

@@ -153,7 +153,7 @@ impl Market {
     ) -> Result<BatchFees, Refusal> {
         let rollup = self.rollups.find(signed.request.batch.rollup)?;
         let bytes = signed.request.data.size.saturating_add(witness_bytes);
-        let fees = rollup.next_fees(&self.rules, profile, tree, work, bytes);
+        let fees = rollup.next_fees(&self.priced_rules(profile.system), profile, tree, work, bytes);
         Refusal::check_max_fee(signed.request.max_fee, fees.fee, fees.handling_fee)?;
         self.ledger.check_balance_for_both(signed.account, fees.fee, fees.handling_fee)?;
         Ok(fees)

@@ -99,6 +99,7 @@ impl Rules {
             offer_lifetime,
             lease_allowance,
             make_good,
+            price_ceiling,
             unbonding_delay
         );
         let scheduler = scheduler.into_iter().map(|(name, it)| (format!("{SCHEDULER}{name}"), it));

@@ -47,7 +47,8 @@ impl Prover {
 impl Market {
     /// The highest price that a job of an open batch, or of a new one, has.
     pub(crate) fn find_highest_price(&self) -> Amount {
-        self.rollups.batches().map(|batch| batch.tariff.price).fold(self.rules.price, Amount::max)
+        let open = self.rollups.batches().map(|batch| batch.tariff.price);
+        open.fold(self.highest_posted_price(), Amount::max)
     }
 
     /// Call it when the price has changed, or a batch that paid more has closed. It reads every

@@ -90,7 +90,7 @@ impl Market {
                 (Outlook::ShortOfStake, text)
             }
             Standing::Ready if machine.is_priced_out => {
-                let (price, floor) = (self.rules.price, machine.conditions.min_price);
+                let (price, floor) = (self.highest_posted_price(), machine.conditions.min_price);
                 let text = format!(
                     "The network's price is {price}, and it takes nothing below {floor}. Its record \
                      is not harmed. Lower `--min-price` to get work."

@@ -132,3 +132,94 @@ fn no_job_waits_for_faster_machines_that_refuse_it() {
     // Its four provers need 72 s, and have had 90.
     assert_eq!(fleet.world.market.rollup("tern".parse().unwrap()).unwrap().next_final, Sequence(2));
 }
+
+fn quote(world: &World) -> Quote {
+    let manifest = world.submission(kestrel(0), "payments").finding.manifest;
+    world.market.quote(&QuoteQuery::new(kestrel(0).rollup, 8).with_work(&manifest)).unwrap()
+}
+
+fn posting(world: &mut World) {
+    world.wait_in_steps(Span::seconds(60), Span(500));
+}
+
+#[test]
+fn the_price_meets_the_floor_of_most_of_the_stake_and_a_batch_keeps_its_own() {
+    let mut world = World::new(Policy::Race, 0);
+    world.join_on(ADA, 1_300, &[]).unwrap();
+    let before = quote(&world);
+    posting(&mut world);
+    let raised = quote(&world);
+    assert_eq!([before.price, raised.price], [1_000, 1_300].map(Amount));
+    assert_eq!((raised.fee, raised.highest_fee), (before.fee.scaled(13, 10), before.highest_fee));
+    let old_cap = before.fee + before.handling_fee;
+    assert_eq!(refused(world.submit_within(kestrel(0), old_cap)), RefusalCode::FeeTooHigh);
+
+    world.announce(ADA, 0).unwrap();
+    world.submit_within(kestrel(0), before.highest_fee).unwrap();
+    posting(&mut world);
+    assert_eq!(quote(&world).price, Amount(1_000), "a stopped machine's floor does not count");
+    world.join_on(ADA, 1_300, &[]).unwrap();
+    world.prove_everything(ADA);
+    assert_eq!(world.market.prover(ADA).unwrap().tally.rewards, raised.least_cost);
+    assert_eq!(world.market.headroom().slots, 0, "it is priced out again");
+}
+
+#[test]
+fn a_floor_beyond_the_ceiling_or_of_less_than_half_the_stake_moves_nothing() {
+    let mut world = World::new(Policy::Race, 0);
+    world.join_on(ADA, 1_667, &[]).unwrap();
+    posting(&mut world);
+    assert_eq!(quote(&world).price, Amount(1_000));
+    world.join_on(ADA, 1_500, &[]).unwrap();
+    (0..2).for_each(|_| _ = world.join_on(BEN, 0, &[]).unwrap());
+    posting(&mut world);
+    assert_eq!(quote(&world).price, Amount(1_000));
+}
+
+#[test]
+fn the_price_is_fixed_until_an_amendment_raises_the_ceiling_and_again_once_one_lowers_it() {
+    let mut genesis = genesis(Policy::Race);
+    genesis.rules.price_ceiling = Rules::FIXED_PRICE;
+    let mut world = World::starting_from(&genesis, 0);
+    world.join_on(ADA, 1_300, &[]).unwrap();
+    posting(&mut world);
+    let fixed = quote(&world);
+    assert_eq!((fixed.price, fixed.highest_fee), (Amount(1_000), fixed.fee + fixed.handling_fee));
+
+    for beyond in [999_999, 10_000_001] {
+        let consent = world.consent_to(COORDINATORS[0], &[set("price_ceiling", beyond)]);
+        assert_eq!(refused(world.apply(consent)), RefusalCode::BadAmendment);
+    }
+    world.amend(&[set("price_ceiling", 1_500_000)]);
+    posting(&mut world);
+    assert_eq!((quote(&world).price, world.market.headroom().slots), (Amount(1_300), 1));
+    world.amend(&[set("price_ceiling", 1_000_000)]);
+    assert_eq!((quote(&world).price, world.market.headroom().slots), (Amount(1_000), 0));
+}
+
+#[test]
+fn a_price_is_for_billed_work_and_a_floor_for_declared_work() {
+    let mut genesis = genesis(Policy::Race);
+    genesis.rules.work_scale.insert(system(), 300_000);
+    let mut world = World::starting_from(&genesis, 0);
+    world.join_on(ADA, 400, &[]).unwrap();
+    posting(&mut world);
+    assert_eq!([system(), other_system()].map(|it| world.market.price(it).0), [1_334, 1_000]);
+    world.submit(kestrel(0)).unwrap();
+    assert_eq!(world.offer_to(ADA).lease.job.batch, kestrel(0));
+}
+
+#[test]
+fn submitting_and_abandoning_moves_no_price() {
+    let mut world = World::new(Policy::Race, 8);
+    world.join(ADA, 1);
+    for _ in 0..5 {
+        let batch = world.market.rollup(kestrel(0).rollup).unwrap().next_batch();
+        world.submit(batch).unwrap();
+        let BatchId { rollup, sequence: from, epoch } = batch;
+        let abandon = Abandon { rollup, from, epoch, data: None };
+        world.apply(Command::Abandon(signed(OPERATOR, abandon))).unwrap();
+        posting(&mut world);
+    }
+    assert_eq!(quote(&world).price, Amount(1_000));
+}

@@ -195,11 +195,14 @@ impl GenesisFile {
         Shapes { old_disks: self.old_disks, may_outgrow_small_era }
     }
 
-    /// The market's rules until the first amendment. A network that began before spans has none until then.
+    /// The market's rules until the first amendment. A network that began under release 0.3 or earlier has
+    /// no spans and a fixed price until then.
     pub fn first_rules(&self) -> Rules {
-        let has_spans = self.version > LAST_FORMAT_WITHOUT_SPANS;
-        let max_span_height = if has_spans { self.rules.max_span_height } else { 0 };
-        Rules { max_span_height, ..self.rules.clone() }
+        let rules = self.rules.clone();
+        match self.version > LAST_FORMAT_WITHOUT_SPANS {
+            true => rules,
+            false => Rules { max_span_height: 0, price_ceiling: Rules::FIXED_PRICE, ..rules },
+        }
     }
 
     /// The state in which the market starts.

@@ -145,6 +145,7 @@ table! {
     } later {
         make_good: Span,
         max_span_height: u8,
+        price_ceiling: u64,
         work_scale: BTreeMap<SystemName, u64>,
     } else |rules: &RulesV1| Rules::default().sped_up(rules.speedup.max(1))
 }

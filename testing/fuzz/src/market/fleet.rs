@@ -26,7 +26,7 @@ impl Clients {
         let price = self.market().rules().price;
         let names = self.market().rollups().map(|rollup| rollup.registration.name);
         let conditions = Conditions {
-            min_price: price.scaled(dice.pick(&[0, 1, 2, 4]), 2),
+            min_price: price.scaled(dice.pick(&[0, 1, 2, 3, 4]), 2),
             refused_rollups: names.filter(|_| dice.one_in(2)).collect(),
         };
         let capabilities = Capabilities::ALL.only_if(!dice.one_in(4));

@@ -54,7 +54,7 @@ impl Idleness {
                 let needs = Capabilities::UNEVEN_TREES.only_if(manifest.tree().is_uneven())
                     | Capabilities::WITNESSES.only_if(*plans != Default::default())
                     | Capabilities::PROGRAMS.only_if(profile.settings.program().is_some());
-                let price = declared_price(market.rules(), profile.system);
+                let price = declared_price(&market.priced_rules(profile.system), profile.system);
                 let demand = Demand { system: profile.system, price, needs };
                 self.batches.insert(signed.request.batch, demand);
             }

@@ -30,11 +30,13 @@ impl Prices {
             Command::Announce(Signed { account, request, .. }) => {
                 self.machines.insert((*account, request.machine), request.clone());
             }
-            Command::Submit(Vetted { signed, .. }) if !events.is_empty() => {
+            Command::Submit(Vetted { signed, finding, .. }) if !events.is_empty() => {
                 let Submission { batch, max_fee, .. } = signed.request;
                 let terms = market.batch(batch).expect("it is open").record.admission;
                 assert!(max_fee.is_none_or(|most| terms.fee + terms.handling_fee <= most));
-                self.batches.insert(batch, market.rules().clone());
+                let (rules, system) = (market.rules(), finding.profile.system);
+                assert!((rules.price..=rules.highest_price()).contains(&market.price(system)));
+                self.batches.insert(batch, market.priced_rules(system));
             }
             _ => {}
         }

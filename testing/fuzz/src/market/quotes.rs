@@ -35,6 +35,7 @@ pub(super) fn check(
     assert_eq!(quoted, code.map(<&str>::from), "the quote and the submission differ");
     if let Ok(Receipt::Admitted(it)) = answer {
         let Quote { fee, handling_fee, deadline, .. } = quote;
+        assert!(fee.saturating_add(handling_fee) <= quote.highest_fee);
         assert_eq!((fee, handling_fee, deadline), (it.fee, it.handling_fee, it.deadline));
     }
 }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use coppice_client::{BatchOptions, Client, Signer};
-use coppice_market::{Admission, Quote, QuoteQuery, Timestamp};
+use coppice_market::{Admission, Amount, Quote, QuoteQuery, Timestamp};
 use coppice_proof::{BatchId, Epoch, Sequence, Transactions};
 
 use crate::failure::{Failure, Outcome};
@@ -75,7 +75,13 @@ fn table(quote: &Quote) -> Table {
         .field("batch", batch)
         .field("fee", format!("{fee} in escrow; what provers do not earn is refunded"))
         .field("cost", format!("{likely_cost} likely, and at least {least_cost}"))
-        .field("handling fee", format!("{handling_fee} more, burnt"))
+        .field("handling fee", format!("{handling_fee} more, burnt"));
+    if let Quote { price, highest_fee: highest_fee @ Amount(1..), .. } = *quote {
+        table
+            .field("price", format!("{price} for a second of work"))
+            .field("highest fee", format!("{highest_fee} for both fees, whatever the load"));
+    }
+    table
         .field("final at about", quote.estimate.map_or("unknown".into(), when))
         .field("deadline", when(quote.deadline));
     table

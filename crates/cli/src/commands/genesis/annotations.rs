@@ -3,14 +3,15 @@
 use coppice_market::Params;
 use coppice_protocol::GenesisFile;
 
-const MEANINGS: [(&str, &str); 30] = [
+const MEANINGS: [(&str, &str); 31] = [
     ("old_disks", "with more old disks than this at once, acknowledged writes may be lost"),
     ("faucet", "anybody's balance is topped up to this, so the money is worthless"),
     ("chain_id", "the Ethereum chain of the bridge, whose address is below"),
     ("token", "the ERC-20 that is the network's money"),
     ("unit", "so many of the token's smallest units are one of the ledger's"),
     ("policy", "when a job goes to more than one prover: race, timeout or duplicate"),
-    ("price", "the reward for one second of work"),
+    ("price", "the least reward for one second of work"),
+    ("price_ceiling", "under load that rises to at most this multiple of it, in millionths"),
     ("minimum_stake", "what a prover needs to start, and the least full slash for a forgery"),
     ("registration_fee", "burnt when a rollup takes a name"),
     ("order_fee", "burnt by each transfer, and by other orders once the free ones are used"),

@@ -1,7 +1,7 @@
 //! `coppice rollup show`
 
 use coppice_client::Client;
-use coppice_market::{Amount, BatchTerms, RollupView, Span, TermsVersion};
+use coppice_market::{Amount, BatchTerms, QuoteQuery, RollupView, Span, TermsVersion};
 use coppice_proof::{Declaration, Position, Profile, RollupName, StandInSettings};
 use serde::Serialize;
 
@@ -32,7 +32,7 @@ pub(crate) async fn run(Arguments { name, network }: Arguments, output: Output) 
 struct Rollup {
     #[serde(flatten)]
     view: RollupView,
-    /// What each batch escrows, if its size makes no difference.
+    /// What a batch escrows at the present price, if its size makes no difference.
     fee: Option<Amount>,
     /// What each batch burns before its data is counted.
     least_handling_fee: Amount,
@@ -44,11 +44,10 @@ pub(super) async fn show(client: &Client, name: RollupName, output: Output) -> O
     let (view, rules) = (client.rollup(name).await?, client.rules().await?);
     let BatchTerms { window, backlog_limit, .. } = &view.next_terms();
     let profile = &view.next_profile();
-    let fee = StandInSettings::of(profile)
-        .map(|settings| {
-            rules.fees(profile, profile.depth.tree(), None, |job| settings.work(job), 0).fee
-        })
-        .ok();
+    let fee = match StandInSettings::of(profile) {
+        Ok(_) => Some(client.quote(QuoteQuery::new(name, 1)).await?.fee),
+        Err(_) => None,
+    };
 
     warn_if_too_short(*window, profile);
 
