@@ -58,7 +58,6 @@ These have no test:
 - A stall on a program's job [holds its slot](stalls-on-programs-use-up-slots.md) 2.5 times as long as on another, which can make batches late.
 - Such stalls make the seeds 610020 and 610067 of `--conditions` late. Seed 610071 is late too, untraced and with no test.
 - A newcomer's [wait for its first job](newcomer-waits-for-a-trial.md) has no bound while better machines are idle: about an hour with batches of one leaf, and for ever if every window is too short.
-- A proven farm's new machines are owed their first trials 30 s apart, so most of a few dozen can wait for minutes. This has no test.
 - While commits take seconds, a late mark reaches streams that much later. No read shows the batch as on time meanwhile.
 - With windows of 10 s, the strategy `trial-farming` [may earn more](../whole-servers.md#standby-in-a-small-fleet) than honest work. Its test passes, but by an unknown margin.
 - A very long job needs an extra long lease (*overtime*). Where a rollup's share of a busy fleet is only a few slots, stallers can hold them all. A job that needs over 16 times its declared work is then late.
