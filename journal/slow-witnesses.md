@@ -31,10 +31,26 @@ The bound on bytes used to need pushes to two peers, and the governor covered th
 
 The simulator has no governor, so that is the gain of the wait alone. With lines that are fat enough the report did not change.
 
-| the drill, one run each | a block's median | late blocks, of 8 | `giant`'s median | proofs a batch | the fewest offers a second |
+| the drill | a block's median, s | late blocks | `giant`'s median, s | proofs a batch | the fewest offers a second |
 |---|--:|--:|--:|--:|--:|
-| Before | 38.9 s | 8 | 104 s | 85 | 3 |
-| All of the changes, but with fixed waits of 5 s | 13.6 s | 6 | 66 s | 39 | no warning |
+| Before, three runs | 39, 58, 40 | all | 104, 137, 117 | 85, 80, 85 | 3, 2, 4 |
+| These changes alone, but with fixed waits of 5 s, once | 14 | 6 of 8 | 66 | 39 | no warning |
+| `75777596`, where workers also get bytes by their pace, three runs | 25, 8.8, 9.9 | 8, 0 and 4 of 8 | 62, 24, 30 | 59, 21, 35 | no warning |
+
+The runs were not in strict turn, and the machine's load went from 100 to 390. The first run of the last row had six cores. The governor's changes were not timed one by one.
+
+## Floods
+
+One run each, on real processes and that same machine. None had an election, a slash or a late batch of a small rollup.
+
+| | small rollups' median; slowest |
+|---|--:|
+| The burst on lines of 10 Mbit/s | |
+| Three times what lines of 20 Mbit/s carry | 15 s; 33 s |
+| The CPU: the whole network on two cores, and 26,600 jobs in 15 s, which is 3.5 times what it can take | 3.7 s; 8.3 s |
+
+The second script expects a reward for each job. We ran a copy that expects one for each root, and none twice.
+Under the flood of the CPU the network won about 490 jobs a second, against 530 under a flood of 1.4 times. The script's one sender could not reach ten times. A small batch takes 0.1 s on the idle network.
 
 ## Wrong guesses
 
@@ -44,4 +60,10 @@ The simulator has no governor, so that is the gain of the wait alone. With lines
 
 ## What is left
 
-Nothing in the market slows witnesses. Only their sender's window does.
+- Nothing in the market slows witnesses. Only their sender's window does.
+- **In the drill, spans are still small.** In the run with 35 proofs, whole rows were waiting, and were first offered in spans of two and four leaves. Our reading of the prices is that the network's delays count as the
+  provers' noise. A wide span then seems to wait long for its slowest slot, and a narrow one is due too late to be safe. We did not confirm that.
+  With jitter and loss that make deliveries about as slow as on separate machines, the simulator stores under 10 proofs a batch.
+- **A block has little time to spare on such a network.** With 5% of packets lost, the simulated delivery takes 1.0 s at the median and 1.7 s at the 90th percentile. Blocks alone then took 9.3 s at the median, and 9 of 38 were late.
+  Those that we traced had a stalled span, or had lost their machines. That was before the wait of merges grew.
+- Thin lines carry no more than they did.
