@@ -1,14 +1,10 @@
 //! OpenVM as a Coppice backend. `coppice-zkvm` does all that is not particular to this vendor.
 
 mod costs;
-#[cfg(any(feature = "cuda", test))]
-mod curve_table;
 mod cycles;
 mod encoding;
 #[cfg(feature = "cuda")]
 mod gpu;
-#[cfg(feature = "cuda")]
-mod gpu_builder;
 mod keys;
 mod program;
 mod prover;

@@ -62,20 +62,6 @@ impl Program {
         compute_exe_commit_from_mem_config(app.program_commitment(), &self.exe, memory)
     }
 
-    /// The execution with which a proof starts. It refuses more than the others, such as a hint that is not aligned.
-    /// It runs on the CPU alone in every build. A GPU's VM only keeps smaller records.
-    pub(crate) fn record(&self, input: StdIn, segments: Vec<Segment>) -> Result<()> {
-        let vm = &self.app.borrow().vm;
-        let mut recorder = vm.preflight_interpreter(&self.exe)?;
-        let mut state = vm.create_initial_state(&self.exe, input);
-        for Segment { num_insns, trace_heights, .. } in segments {
-            let run =
-                vm.execute_preflight(&mut recorder, state, Some(num_insns), &trace_heights)?;
-            state = run.to_state;
-        }
-        Ok(())
-    }
-
     /// After any error but a cancel the program must not be used again, and the adapter drops it.
     pub(crate) fn prove(
         &self,
