@@ -6,6 +6,7 @@ use bytes::Bytes;
 use coppice_coordinator::storage::Content;
 use coppice_market::{Blob, Upload, UploadTarget};
 use coppice_proof::Plan;
+use coppice_worker::Worker;
 use futures::future::join_all;
 use tokio::time::{Instant, sleep};
 
@@ -85,5 +86,11 @@ async fn a_loose_witness_gets_no_copy_beyond_a_majority_for_a_short_wait() {
     hosts[3..].iter().for_each(WorkerHost::slow_down);
     upload(&stage, &hosts[..1], 12).await;
     sleep(Duration::from_secs(5)).await;
-    assert_eq!(hosts.iter().map(held_by).sum::<u32>(), 3 * 12);
+    let mut copies = 0;
+    for host in &hosts {
+        for leaf in 0..12 {
+            copies += u32::from(host.worker.read(Blob::of(&witness(leaf)), 0..0).await.is_held());
+        }
+    }
+    assert_eq!(copies, 3 * 12, "on disks or in memory");
 }
