@@ -52,8 +52,25 @@ One run each, on real processes and that same machine. None had an election, a s
 The second script expects a reward for each job. We ran a copy that expects one for each root, and none twice.
 Under the flood of the CPU the network won about 490 jobs a second, against 530 under a flood of 1.4 times. The script's one sender could not reach ten times. A small batch takes 0.1 s on the idle network.
 
+## A jam that no gauge saw
+
+On separate machines `75777596` kept up while all was calm, and collapsed in the outage. Spans fell apart there for another reason, and about 250 proofs came in a second.
+
+| seconds into the run; the outage began at 180 | 220 | 250 | 270 | 290 | 310 |
+|---|--:|--:|--:|--:|--:|
+| A claim's median, s | 0.6 | 0.6 | 0.6 | 0.7 | 0.8 |
+| A delivery's median, s | 1.8 | 6.6 | 8.7 | 25 | 6.5 |
+| Deliveries that awaited an answer, with 3,340 slots | 575 | 1,139 | 1,249 | 2,046 | 3,023 |
+
+From 290 s to 330 s the coordinators mostly reported delays of about 0.1 s, so offers went on until no slot was free. The rest is from reading the code, and we did not reproduce the collapse.
+A gateway has room for 128 MB of proofs on their way to one peer. With three sites that is about 510 proofs in all. No gauge timed the wait for that room. After 250 ms such a group is set aside and pulled, so it has no push to time either.
+Only proofs fill the room, so its wait now counts among the governor's queues, unless a backend's checks are behind. Its gain is not measured.
+
+The coordinators' own traffic also rose from 10 to 130 MB/s. We guess that provers left workers which had too many uploads in hand.
+
 ## Wrong guesses
 
+- **That the bound on bytes would hold back a jam of proofs by itself.** It needs pushes to time, and a bad jam has few. Before these changes the pushes' wait would have cut offers at an earlier stage.
 - **That returning machines broke the spans,** by their stale records or their trials. The jobs won rose fivefold when the sites returned because `giant`'s uploads rose fourfold, and nearly all its jobs were single.
 - **That a late batch's spans were refused as too risky.** A late batch may take any span. It never had a whole row waiting.
 - **That a fixed wait would do.** With a worker that hardly runs, a row's witnesses come tens of seconds apart.

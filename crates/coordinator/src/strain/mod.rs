@@ -60,7 +60,7 @@ pub(crate) struct Strain {
 struct Gauges {
     threads: Vec<Waits>,
     log: Waits,
-    /// The links that carry parcels, and those between workers, which carry long proofs.
+    /// The waits behind other proofs, for room or for a parcel's link. And those of long proofs' pushes between workers.
     parcels: Links,
     pushes: Links,
     pulls: Waits,
@@ -135,12 +135,21 @@ impl Strain {
 
     /// The same for the pushes of a group of long proofs.
     pub(crate) fn note_pushes(&self, peer: Address, wait: Duration) {
-        self.gauges.lock().pushes.note(peer, wait);
+        let Gauges { parcels, pushes, .. } = &mut *self.gauges.lock();
+        pushes.note(peer, wait);
+        parcels.note_answer(peer);
     }
 
     /// Learns that a group of proofs could not be taken to `peer`.
     pub(crate) fn note_failed_link(&self, peer: Address) {
-        self.gauges.lock().pushes.note_failure(peer);
+        let Gauges { parcels, pushes, .. } = &mut *self.gauges.lock();
+        [parcels, pushes].into_iter().for_each(|links| links.note_failure(peer));
+    }
+
+    /// Counts a group of proofs as waiting behind those that `peer` has yet to report on, until `since` is dropped.
+    /// Such a group is not pushed, so no other gauge sees it.
+    pub(crate) fn watch_wait_for_room(&self, peer: Address, since: &Arc<Instant>) {
+        self.gauges.lock().parcels.watch(peer, since);
     }
 
     /// Counts the pushes of a group of proofs to `peer` as under way, until `due_at` is dropped.
@@ -200,7 +209,9 @@ impl Strain {
     /// connected here.
     pub(crate) fn assess(&self, market: &Market, provers: usize) -> (Duration, u32) {
         let (gauges, now) = (&mut *self.gauges.lock(), Instant::now());
-        gauges.pushes.sample(market.membership().present().members.len());
+        let members = market.membership().present().members.len();
+        gauges.parcels.sample(members);
+        gauges.pushes.sample(members);
         let (delay, queue) = gauges.longest_queue();
         let is_jammed = delay > TARGET || Duration::from(market.claim_delay()) > SLOW_CLAIM;
         let crowd = tempo::crowd(provers, market.rules());

@@ -130,10 +130,14 @@ impl Courier {
     /// asked to set the group's proofs aside meanwhile.
     async fn room_for(&self, group: &Group) -> (Option<SemaphorePermit<'_>>, bool) {
         let size = group.bytes().clamp(LEAST_BYTES, CAPACITY_BYTES) as u32;
-        let mut is_set_aside = false;
+        let (mut is_set_aside, queued) = (false, Arc::new(Instant::now()));
         let set_aside = async {
             sleep(SET_ASIDE_AFTER).await;
             is_set_aside = true;
+            // A slow backend has a rate of its own, and must hold up no other system's offers.
+            if !self.gatherer.workers.is_a_backend_behind() {
+                self.gatherer.strain.watch_wait_for_room(self.peer, &queued);
+            }
             let name = |it: &Arc<Case>| (it.sealed.clone(), it.worker(&self.gatherer.workers));
             let proofs = Vec::from_iter(group.cases.iter().map(name));
             Box::pin(self.gatherer.ask_to_set_aside(self.peer, proofs)).await;

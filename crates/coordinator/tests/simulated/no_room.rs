@@ -93,6 +93,29 @@ async fn proofs_that_find_neither_memory_nor_disk_are_paid_when_they_are_sent_ag
     burst(80, 4_000_000, true, |_| {}).await;
 }
 
+/// Their pushes are quick, or are never made. The one peer that is left is slow to report.
+#[tokio::test(start_paused = true)]
+async fn proofs_that_wait_for_room_on_their_way_to_a_majority_count_as_an_overload() {
+    let mut genesis = GenesisFile::new("stage", (0..3).map(member).collect());
+    (genesis.faucet, genesis.stand_in.max_padding_bytes) = (Some(FUNDS), 4_000_000);
+    (genesis.rules.speedup, genesis.rules.storage_price.0) = (60, 0);
+    let system = StandIn::new(genesis.stand_in);
+    let stage = Stage::with_proofs_of(4_000_000, genesis, 2 * SECOND, 6).await;
+    let prover = stage.hire("farm", 48).await;
+    stage.behave(2, Manner::CutOff);
+    sleep(20 * SECOND).await;
+    stage.submit(&stage.operator, transactions().bytes().clone()).await.unwrap();
+    let leases = stage.lease_offers(&prover).await;
+    let calls = leases.iter().map(|held| {
+        stage.deliver(0, &prover, held.lease, system.solve(&held.task, &|| false).unwrap())
+    });
+    _ = timeout(3 * SECOND, join_all(calls)).await;
+
+    let node = &stage.nodes[0];
+    let workload = node.inspect(|market, _| market.coordinator(node.address()).unwrap().workload);
+    assert!(workload.delay > Span::seconds(1), "{workload:?}");
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_proof_gets_a_grace_while_the_lines_between_coordinators_are_full() {
     let stage = Stage::new(3, 6, |rules| rules.speedup = 60).await;

@@ -91,6 +91,13 @@ impl Workers {
         self.built_in.checkers.backends().map(rate).collect()
     }
 
+    /// Whether some backend's checks have waited for over a second.
+    pub(crate) fn is_a_backend_behind(&self) -> bool {
+        let statuses = self.statuses().into_iter().chain([self.built_in.status()]);
+        let mut loads = statuses.flat_map(|status| status.checks);
+        loads.any(|load| load.backend.is_some() && load.backlog > Duration::from_secs(1))
+    }
+
     /// Whether any worker is kept busy by costly checks.
     pub(crate) fn are_pressed(&self) -> bool {
         let mut statuses = self.statuses().into_iter().chain([self.built_in.status()]);
