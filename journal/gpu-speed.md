@@ -87,3 +87,32 @@ The pinned copies stay out. **No card could be had to measure this,** so 4.37 s 
 That figure is of one batch, with its cold start and its last merges, during which a busy fleet's card has other work. `on-gpu FOLDER 2` now keeps two batches in flight. Run it first, with 7 slots and with 14 on the seven lanes.
 
 The experiments, with their variables, are commit `db81a571`.
+
+## The curve tables, without a card
+
+Six more requests for the H200 were refused, over an hour. So nothing here ran on a card, and 4.37 s and 112 GPUs still stand.
+
+A leaf's 19 s of CPU are mostly OpenVM's filling of the curve's rows. We had meant to move that to the GPU. Its source shows cheaper causes:
+
+| OpenVM | instead |
+|---|---|
+| Computes each row's slope twice, each time by Euclid's algorithm on integers in the heap | One inversion for 512 rows, by Montgomery's trick |
+| Makes a table of ranges, of 1 MiB, for each row of padding | One row, copied |
+| Has all threads count ranges in one table, with hundreds of atomic additions for a row | A table for each 512 rows |
+| Turns rows into columns on the CPU, with a stride of a whole row | OpenVM's own kernel for that |
+
+A test finds the same cells and the same lookups as OpenVM's. One thread of a busy EPYC, 20,000 rows, and three runs of each in turn:
+
+| microseconds for a row | OpenVM | the first three changes, not timed apart |
+|---|--:|--:|
+| Adding two points | 97 to 110 | 41 to 46 |
+| Doubling one | 102 to 124 | 39 to 44 |
+
+One thread shows nothing of the contention. What is left is OpenVM's carries, on vectors in the heap.
+
+The execution before a claim records with the CPU's VM, whose records are whole rows: of 5.5 s of CPU for each of 32 leaves, a third was the system's. The GPU's VM keeps dense records, and needs no kernel for them. That was not timed, since such a program does not start without a card.
+
+Both are commit `7aee053c`, and **both were taken out again.** Their code for the GPU has only been compiled, and a mistake there would stop every leaf with a signature.
+With a card, pick that commit and compare `on-gpu FOLDER 2`, and then `on-gpu FOLDER 2 --slots 14`: a span holds its slots while its top is merged, and further slots would fill those lanes.
+
+A trap: `build-cuda --test=proofs` also links `coppice-openvm` again, with CUDA's shared runtime. Name `--bin=coppice-openvm` after it.
