@@ -37,6 +37,7 @@
 - The OpenVM backend [builds for NVIDIA GPUs](../backends/openvm/README.md#on-a-gpu), with the same identity, so rollups need no change. A card that is full, spoilt or gone never blames a program.
 - The rule [`work_scale.SYSTEM`](../docs/economics.md#the-rules) bills and times a proof system's work for the machines that do it. Set it by amendment while clients of 0.3.0 remain: they refuse a genesis file that has it.
 - `coppice-wrap` wraps an OpenVM proof for an EVM, and [the EVM rollup settles by it](../backends/evm-rollup/README.md#settling), with no trust in coordinators. Its demo ends on a second anvil, and uses a GPU if there is one.
+- `coppice-wrap` refuses parameters whose secret is 0 or 1, such as a ceremony's first file.
 - `coppice prover init` finds a server's GPUs and chooses the slots. [One daemon drives them all](../docs/backends.md#several-gpus), and a job that fails on one goes to another.
 - The zkVM backend no longer executes a leaf again that it has executed for the claim. A GPU's jobs share one process, and [an H200 proves half as much again](../backends/openvm/README.md#on-a-gpu).
 
