@@ -35,9 +35,13 @@ async def main():
     async def attempts():
         return (await owner.call("ListAttempts", pb.AttemptsQuery(job=lease.job))).answer
 
+    async def until_cut():
+        wanted, in_force = (L.folder / "cuts").read_text(), L.folder / "cuts-in-force"
+        assert await L.until(30, lambda: in_force.exists() and in_force.read_text() == wanted), "the proxies have not cut the links"
+
     async def leave_with(n):
         L.isolate([n])
-        await asyncio.sleep(0.1)
+        await until_cut()
         await hot.once(n, "Deliver", delivery, proof, 0.5)
 
     async def lose_disk(n):
@@ -48,6 +52,8 @@ async def main():
     await leave_with(holder)
     if IS_FORGOTTEN:
         await lose_disk(holder)
+        L.cut([*json.loads((L.folder / "cuts").read_text()), ["lose", holder]])  # Or the proxies would deliver the proof later.
+        await until_cut()
         L.cut()
         assert await L.healthy() is not None
         await leave_with(other)
@@ -63,6 +69,7 @@ async def main():
         if FAULT == "grow":
             await L.renew_members(None, 3, 4)
     assert (page := await attempts()).lease_time < expiry, "the faults took longer than the lease"
+    assert page.open, f"the lease ended during the faults: {page.ended}"
     last_moment = page.open[0].make_good_until or expiry
     while not (endings := (page := await attempts()).ended) or endings[0].lease != lease:
         if page.lease_time > expiry + 10 * SLASH_DELAY_MS:
@@ -70,6 +77,7 @@ async def main():
         if page.lease_time > last_moment + 70 * SLASH_DELAY_MS:
             return ["the lease is still open 70 slash delays after its last moment"]
         await asyncio.sleep(1)
+    assert endings[0].ended_at >= expiry, f"the proof got past the cut: {endings[0]}"
     say(ending := f"the lease ended as {(outcome := kind(endings[0].outcome))}, {(endings[0].ended_at - expiry) // 1000} s after its expiry")
     return [ending] * ((outcome == "expired") == IS_FORGOTTEN)
 

@@ -1,5 +1,6 @@
 """thin_uplink.py [CONGESTION_CONTROL] [QUEUE_MS]: a stock daemon has four proofs of 1.3 MB to deliver at once, on a line of 1.5 Mbit/s up with a deep queue.
 
+The network has no spans, which would make one proof of the four.
 Must hold: the line needs 30 s for them, which their leases have. So the daemon's copies must not cost it a bond.
 """
 
@@ -30,7 +31,7 @@ L.machines["m0"] = ["setpriv", f"--reuid={NOBODY}", "--inh-caps=+dac_override", 
 
 
 async def main():
-    await L.open(machines=1, slots=LEAVES, lease_allowance=37_000, make_good=0)
+    await L.open(machines=1, slots=LEAVES, lease_allowance=37_000, make_good=0, max_span_height=0)
     await L.register("kestrel", 2, PROOF_BYTES, prove_ms=1_000, check_ms=0)
     await L.submit("kestrel")
     await L.see(120, lambda: L.is_final("kestrel/0"), "the first batch, whose leases are very long")
