@@ -160,6 +160,7 @@ Many entries end with the exact rules and rare cases that the manual leaves out.
 - [Where the time goes at full size, on separate machines](where-the-time-goes.md)
 - [The target on separate machines: the slowest worker sets the pace](the-target-on-separate-machines.md)
 - [Slow witnesses throttled offers, and broke spans up](slow-witnesses.md)
+- [A backlog broke spans up, and that kept the backlog](backlogs-keep-spans.md)
 - [The figures of release 0.1.0, and what a hundred times the load would need](figures-of-0.1.md)
 - [The smaller figures of release 0.4.0](figures-of-0.4.md)
 - [A check from outside](outside-check.md)

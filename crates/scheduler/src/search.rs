@@ -17,6 +17,9 @@ use crate::{Offer, Purpose, Ratio};
 /// How many rollups one search asks, beyond the first `search_limit`. The next command goes on from there.
 const MAX_FURTHER_ROLLUPS: usize = 96;
 
+/// With fewer slots than this for each waiting job, the fleet has a backlog, and proofs are priced as scarce.
+const SLOTS_PER_WAITING_JOB: u64 = 4;
+
 /// The first rollups in turn want none of the machines that are idle in this tick.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Declined {
@@ -81,7 +84,12 @@ impl Pool {
     ) -> Offer {
         let (batch, forecast) = (single.job.batch, self.forecast(single.job.batch.rollup));
         let terms = |(machine, shape)| self.terms(batch, shape, machine, single.purpose);
-        placement::widen(forecast, &self.shares, &self.reserve, &single, are_offers_scarce, |it| {
+        // Small leases cost slots and bytes, which lengthens a backlog, which leaves room only for small leases.
+        let is_backlogged = self.waiting_jobs * SLOTS_PER_WAITING_JOB > self.fleet.slots()
+            && placement::has_queue(forecast, &self.shares)
+            && !forecast.is_tight(&forecast.rollup.batches[&batch]);
+        let is_scarce = are_offers_scarce || is_backlogged;
+        placement::widen(forecast, &self.shares, &self.reserve, &single, is_scarce, |it| {
             allows(&terms(it))
         })
         .map_or(single, terms)

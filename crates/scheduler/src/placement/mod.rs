@@ -84,7 +84,7 @@ pub(crate) fn decide(
 }
 
 /// Whether batches wait behind each other. Otherwise spans find room again by themselves, and no slot should idle for that.
-fn has_queue(forecast: Forecast<'_>, shares: &Shares) -> bool {
+pub(crate) fn has_queue(forecast: Forecast<'_>, shares: &Shares) -> bool {
     shares.waiting_rollups() > 1 || forecast.rollup.waiting.len() > 1
 }
 
@@ -110,8 +110,7 @@ fn idle_for<'a>(
         && need == Need::Machine
         && u32::from(batch.queued[usize::from(position.level)]) >= 2 * LEAST_WIDTH
         && until_room <= forecast.least_overhead()
-        && has_queue(forecast, shares)
-        && !shares.get(id.rollup).is_starved();
+        && has_queue(forecast, shares);
     Idle { has_gaps: !waits, ..all }
 }
 

@@ -85,3 +85,18 @@ fn batches_are_final_close_to_their_quoted_time() {
         }
     });
 }
+
+/// Lines are too thin for the largest rollup, and a third of the provers go. Without the price of a backlog, a batch stores 65 proofs.
+#[test]
+fn a_backlog_does_not_break_the_target_s_spans_up() {
+    let mut scenario = Scenario { duration: Duration::from_secs(150), ..shipped("half-the-cost") };
+    (scenario.network.mbit, scenario.network.tcp) =
+        (Some(1_500), Some(crate::scenario::Tcp::Tuned));
+    scenario.rollups.retain(|it| it.start < Duration::from_secs(150));
+    for fault in &mut scenario.faults {
+        (fault.at, fault.duration) = (Duration::from_secs(40), Duration::from_secs(100));
+    }
+    let report = simulate(&scenario, &Rules::default());
+    assert_eq!(report.violations, []);
+    assert!(report.costs.proofs_stored < 50.0, "{report}");
+}
