@@ -186,7 +186,7 @@ Neither waits unless servers have half the fleet's slots, have taken the batch's
 or a sixteenth of their slots if that is less. One crown then merges it. While batches queue, servers take what is left of that subtree last. Nothing is dealt in a tight batch, or while offers are scarce.
 
 **Gaps.** A server has a *gap* if fewer than 4 of its slots are free, and fewer than are busy. While batches queue, one with 8 jobs waiting at one level takes no gap, so gaps close up again.
-That holds where the fleet frees a server's worth of slots within the overhead, and not for a tight batch, a narrow reach, or a rollup with under half of what it needs of its share.
+That holds where the fleet frees a server's worth of slots within the overhead, and not for a tight batch or a narrow reach. [In a backlog](backlogs-keep-spans.md), proofs are also priced as scarce.
 
 **Failure.** A span that lapses, stalls or is forged is replaced by spans. Its jobs go alone once two leases have failed (four in a tight batch, and unless they are nearly all overhead), one has expired, or a prover has objected or given the span back. Before a fleet's first proof, jobs of over 30 s go alone or as a whole tree, and a span of over 30 s is overdue when a single job would be. A span's miss counts as two in a row.
 Trials take single merges. For them every fourth batch keeps its root out of its span, and every sixteenth tight batch gives up its crown, if a machine is owed one.

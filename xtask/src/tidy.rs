@@ -13,10 +13,6 @@ const SOURCES: [&str; 4] = ["rs", "proto", "js", "css"];
 /// Attributes that switch a test or a warning off, where it should have been fixed.
 const SWITCHES: [&str; 3] = ["ignore", "allow(dead_code", "allow(unused"];
 
-/// Where files still import each other in circles: a crate, and how the name of each module in such a
-/// circle begins. Take an entry out to see its circles, and add none.
-const WITH_CIRCLES: [(&str, &str); 2] = [("crates/client", ""), ("crates/scheduler", "")];
-
 pub(crate) fn check(root: &Path) -> Result<()> {
     eprintln!("==> tidy");
     let mut report = Vec::new();
@@ -28,13 +24,7 @@ pub(crate) fn check(root: &Path) -> Result<()> {
         report.extend(complaints(&source).iter().map(|complaint| format!("{name}: {complaint}")));
         let is_root = path.ends_with("src/lib.rs") || path.ends_with("src/main.rs");
         if is_root {
-            let is_new = |circle: &String| {
-                !WITH_CIRCLES.iter().any(|(folder, start)| {
-                    path.starts_with(root.join(folder))
-                        && circle.split(", ").all(|it| it.starts_with(start))
-                })
-            };
-            for circle in crate::imports::circles(&path)?.into_iter().filter(is_new) {
+            for circle in crate::imports::circles(&path)? {
                 report
                     .push(format!("{name}: these modules import each other in a circle: {circle}"));
             }

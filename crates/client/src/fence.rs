@@ -10,7 +10,7 @@ use coppice_market::Membership;
 use coppice_proof::{Address, Digest};
 use coppice_protocol::{ApiError, RpcUrl, Security};
 
-use crate::electorate::proposals;
+use crate::eras::proposals;
 
 /// The addresses in the user's URLs. With none, it admits every chain.
 #[derive(Clone, Default)]

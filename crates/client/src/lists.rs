@@ -9,8 +9,7 @@ use coppice_protocol::{
     RecentQuery, SlashPage, TreeUpdate, Wire,
 };
 
-use crate::majority::ByRecord;
-use crate::read::read;
+use crate::read::{ByRecord, read};
 use crate::transport::{Stub, call, decode};
 use crate::{Client, Error};
 

@@ -24,7 +24,7 @@ use tokio::sync::watch;
 use tokio::time::{Instant, timeout};
 
 use crate::finality::in_background;
-use crate::settle::Seen;
+use crate::sending::Seen;
 use crate::{Error, Signer};
 
 /// Each look costs a majority two short reads.

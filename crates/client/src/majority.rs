@@ -21,7 +21,7 @@ use parking_lot::Mutex;
 use tokio::time::Instant;
 
 use crate::membership::checked_membership;
-use crate::read::final_proof;
+use crate::read::{ByRecord, batch_view, final_proof};
 use crate::transport::{Haste, Progress, Stub, decode, no_answer};
 use crate::{Client, Error};
 
@@ -244,18 +244,4 @@ impl Client {
         let attempt = |index, progress| attempt(self.transport.stub(index), progress);
         self.poll((Haste::Usual, size), attempt).await
     }
-}
-
-/// Equal to another if their records are.
-pub(crate) struct ByRecord(pub(crate) BatchView);
-
-impl PartialEq for ByRecord {
-    fn eq(&self, other: &Self) -> bool {
-        self.0.record == other.0.record
-    }
-}
-
-/// One coordinator's view of a batch.
-pub(crate) async fn batch_view(mut stub: Stub, batch: BatchQuery) -> Result<BatchView, ApiError> {
-    decode(stub.get_batch(tonic::Request::new(batch.to_wire())).await?.into_inner())
 }

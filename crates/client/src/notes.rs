@@ -10,10 +10,9 @@ use coppice_market::Membership;
 use coppice_proof::Digest;
 use coppice_protocol::history_header::Heads;
 use coppice_protocol::{Anchor, GenesisFile, NetworkId, RpcUrl, durable};
+use tokio::sync::OwnedSemaphorePermit;
 
-use crate::electorate::proposals;
-use crate::seen_history::Advance;
-use crate::transport::urls_of;
+use crate::eras::{proposals, urls_of};
 
 const IN_USE: &str = "toml";
 /// A note that an accepted rollback has voided keeps its contents, under this extension.
@@ -138,6 +137,14 @@ pub(crate) fn void(folder: &Path, network: NetworkId) -> io::Result<()> {
     paths(folder, network, HEADS).for_each(|path| _ = fs::remove_file(path));
     paths(folder, network, IN_USE)
         .try_for_each(|path| fs::rename(&path, path.with_extension(VOIDED)))
+}
+
+/// A change to the notes in a `folder`.
+pub(crate) struct Advance {
+    pub(crate) folder: PathBuf,
+    pub(crate) latest: Heads,
+    pub(crate) covered: Vec<Heads>,
+    pub(crate) permit: OwnedSemaphorePermit,
 }
 
 #[cfg(test)]

@@ -5,12 +5,12 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use coppice_market::{
-    Abandon, AbandonReceipt, Admission, BatchRecord, BatchTerms, Instruction, Quote, QuoteQuery,
-    Refusal, RefusalCode, Registration, Rewind, Submission, Timestamp,
+    Abandon, AbandonReceipt, Admission, BatchRecord, BatchTerms, Instruction, Quote, Refusal,
+    RefusalCode, Registration, Rewind, Timestamp,
 };
 use coppice_proof::{
-    BatchId, BatchQuery, Blob, CheckError, Epoch, GuestProgram, Label, Profile, RollupName,
-    Sequence, Settings, State, Systems, Transactions, Tree,
+    BatchId, BatchQuery, Blob, CheckError, Epoch, GuestProgram, Profile, RollupName, Sequence,
+    Settings, State, Systems, Transactions, Tree,
 };
 use coppice_protocol::ApiError;
 use futures::future::RemoteHandle;
@@ -19,11 +19,11 @@ use parking_lot::Mutex;
 use crate::finality::{ExpectedProof, in_background};
 use crate::lookahead::Lookahead;
 use crate::own_batches::{Meant, OwnBatches};
-use crate::settle::HeadStart;
+use crate::sending::{Acceptance, BatchOptions, HeadStart};
 use crate::signer::sealed;
 use crate::trusted_profiles::TrustedProfiles;
 use crate::upload_line::SHORT_DEADLINE;
-use crate::uploads::{Acceptance, WitnessUpload};
+use crate::uploads::WitnessUpload;
 use crate::{AgreedRollup, Error, Signer};
 
 /// So many final batches' proofs are kept for a caller that has yet to check them. The oldest goes first.
@@ -50,40 +50,6 @@ struct Prefetch {
     proof: ExpectedProof,
     /// A majority's word on the batch's profile if the caller needs that, and the rollup's epoch at the time.
     profile: RemoteHandle<Option<(Profile, Epoch)>>,
-}
-
-/// What an operator may choose for one batch. To give each of the stand-in's leaves its own work,
-/// see [`Transactions::with_leaf_work`].
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct BatchOptions {
-    /// An earlier final state from which it starts.
-    pub rewind: Option<Rewind>,
-    /// The state from which the caller expects it to start. Any other start is refused with
-    /// [`RefusalCode::WrongStart`]. A network of release 0.1.0 cannot check that, and refuses the
-    /// batch as malformed.
-    pub start: Option<State>,
-    /// Its tree, of any number of leaves from 1 to 1,024. The batch pays for that tree alone. If absent
-    /// it is the full tree of the rollup's depth.
-    pub tree: Option<Tree>,
-    /// The most that it may take from the balance: its escrow and its handling fee together. If it needs
-    /// more it is refused with [`RefusalCode::FeeTooHigh`], and pays nothing.
-    pub max_fee: Option<coppice_market::Amount>,
-    /// What to call it, such as its range of blocks. It comes back in every [`BatchRecord`]. A network
-    /// of release 0.3.0 refuses a batch with a label as malformed.
-    pub label: Option<Label>,
-}
-
-impl BatchOptions {
-    /// What to ask a quote for, if a batch of so many `data_bytes` is to be submitted with these.
-    pub fn query(self, rollup: RollupName, data_bytes: u64) -> QuoteQuery {
-        let Self { rewind, start, tree, max_fee, label: _ } = self;
-        QuoteQuery { rewind, start, tree, max_fee, ..QuoteQuery::new(rollup, data_bytes) }
-    }
-
-    pub(crate) fn submission(self, batch: BatchId, data: Blob, sealed_at: Timestamp) -> Submission {
-        let Self { rewind, start, tree, max_fee, label } = self;
-        Submission { batch, data, sealed_at, rewind, start, tree, max_fee, label }
-    }
 }
 
 /// A final proof that covers exactly the caller's transactions.

@@ -8,7 +8,7 @@ use coppice_market::{
 use coppice_proof::{Blob, GuestProgram, RollupName, Sequence, Settings};
 use coppice_protocol::{ApiError, ProgramQuery, SignedRequest, Wire};
 
-use crate::settle::Payload;
+use crate::sending::Payload;
 use crate::transport::{Stub, decode, download::Meter};
 use crate::write::{Pace, pieces};
 use crate::{AgreedRollup, Client, Error, Operator, Signer};

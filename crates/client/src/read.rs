@@ -10,7 +10,6 @@ use coppice_protocol::{
     NodeStatus, SlashReport, TimeSplit, Wire,
 };
 
-use crate::majority::batch_view;
 use crate::transport::Channel;
 use crate::{
     Client, Error,
@@ -184,4 +183,18 @@ pub(crate) async fn final_proof(
 ) -> Result<Bytes, ApiError> {
     let query = tonic::Request::new(batch.to_wire());
     decode(meter.stub(channel).get_final_proof(query).await?.into_inner())
+}
+
+/// One coordinator's view of a batch.
+pub(crate) async fn batch_view(mut stub: Stub, batch: BatchQuery) -> Result<BatchView, ApiError> {
+    decode(stub.get_batch(tonic::Request::new(batch.to_wire())).await?.into_inner())
+}
+
+/// Equal to another if their records are.
+pub(crate) struct ByRecord(pub(crate) BatchView);
+
+impl PartialEq for ByRecord {
+    fn eq(&self, other: &Self) -> bool {
+        self.0.record == other.0.record
+    }
 }

@@ -10,9 +10,10 @@ use std::sync::Arc;
 
 use coppice_protocol::NetworkId;
 use coppice_protocol::history_header::{self, Head, Heads, MOST_DEMANDED, Report};
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::sync::Semaphore;
 
 use crate::notes;
+use crate::notes::Advance;
 
 tokio::task_local! {
     /// What came with the latest answer to a call in [`with_report`].
@@ -50,14 +51,6 @@ impl Default for SeenHistory {
         let writes = Arc::new(Semaphore::new(MOST_WRITES));
         Self { sets: BTreeSet::new(), folder: None, writes }
     }
-}
-
-/// A change to the notes in a `folder`.
-pub(crate) struct Advance {
-    pub(crate) folder: PathBuf,
-    pub(crate) latest: Heads,
-    pub(crate) covered: Vec<Heads>,
-    pub(crate) permit: OwnedSemaphorePermit,
 }
 
 impl SeenHistory {

@@ -14,100 +14,24 @@
 //! A batch's copies share the client's line, and on a thin one they starve each other. So a batch
 //! that has not got through to a network that is in service is signed again, and sent *alone*.
 
-use std::collections::VecDeque;
 use std::sync::atomic::Ordering;
 
-use bytes::Bytes;
-use coppice_market::{
-    Abandon, AccountView, Admission, AmendmentConsent, BatchContents, Consent, LeaseTime, Receipt,
-    RefusalCode, Submission,
-};
+use coppice_market::{AccountView, BatchContents, LeaseTime, Receipt, RefusalCode, Submission};
 use coppice_protocol::{AccountQuery, Action, ApiError, Draft, ErrorCode, SignedRequest, Wire};
 use futures::future::try_join;
-use tokio::sync::watch;
 use tokio::time::Instant;
 
 use crate::expiry::expiry;
-use crate::majority::batch_view;
-use crate::superseding::supersedes;
+use crate::read::batch_view;
+use crate::sending::{Acceptance, Payload, Seen};
 use crate::transport::{Progress, Stub, decode};
-use crate::uploads::Acceptance;
 use crate::write::upload;
 use crate::{Client, Error, Signer};
 
-/// How many requests a signer keeps in doubt for a caller that may repeat them. The oldest goes first.
-const MOST_DOUBTS: usize = 1_024;
 /// How often one call signs its request again because it expired on its way, or did not get through.
 const MOST_RENEWALS: usize = 3;
 /// So many bytes get through the slowest line in time, though every coordinator is sent a copy.
 const LIGHT_BYTES: usize = 16 << 10;
-
-/// What goes with a submission, or with the upload of a program.
-#[derive(Clone, Copy)]
-pub(crate) struct Payload<'a> {
-    pub(crate) data: &'a Bytes,
-    pub(crate) contents: &'a BatchContents,
-    pub(crate) head_start: Option<HeadStart<'a>>,
-    /// Hears one coordinator's word that the batch is admitted, before a majority has confirmed it.
-    pub(crate) when_told: &'a (dyn Fn(&Admission) + Sync),
-}
-
-/// What a majority has shown at a look. A signature lasts for a minute from then, and a batch's only
-/// while the terms stay as they were.
-#[derive(Clone, Copy, Debug)]
-pub(crate) struct Seen {
-    lease_time: LeaseTime,
-    /// The account's next nonce.
-    nonce: u64,
-}
-
-/// For a batch whose look was taken ahead of time, and which is therefore no repeat of an accepted one.
-#[derive(Clone, Copy)]
-pub(crate) struct HeadStart<'a> {
-    pub(crate) seen: Seen,
-    /// Is told when the batch has left, and when one coordinator says that it is admitted.
-    pub(crate) stage: &'a watch::Sender<Acceptance>,
-}
-
-/// The requests that were signed and have had no final answer, each with its copies' latest expiry.
-#[derive(Debug, Default)]
-pub(crate) struct Doubts(pub(crate) VecDeque<(Action, LeaseTime)>);
-
-impl Doubts {
-    fn expiry(&self, action: &Action) -> Option<LeaseTime> {
-        let action = undated(action);
-        self.0.iter().find(|(other, _)| *other == action).map(|&(_, expiry)| expiry)
-    }
-
-    fn add(&mut self, action: &Action, expiry: LeaseTime) {
-        let expiry = self.expiry(action).map_or(expiry, |earlier| earlier.max(expiry));
-        self.remove(action);
-        self.0.retain(|(earlier, _)| !supersedes(action, earlier));
-        if self.0.len() == MOST_DOUBTS {
-            self.0.pop_front();
-        }
-        self.0.push_back((undated(action), expiry));
-    }
-
-    pub(crate) fn remove(&mut self, action: &Action) {
-        let action = undated(action);
-        self.0.retain(|(other, _)| *other != action);
-    }
-}
-
-/// A request is the same one under another date or cap on its fee, and an abandon whether or not it names its data.
-fn undated(action: &Action) -> Action {
-    let (date, lease_time) = Default::default();
-    match action.clone() {
-        Action::Submit(submission) => {
-            Submission { sealed_at: date, max_fee: None, ..submission }.into()
-        }
-        Action::Consent(consent) => Consent { signed_at: date, lease_time, ..consent }.into(),
-        Action::Amend(consent) => AmendmentConsent { signed_at: lease_time, ..consent }.into(),
-        Action::Abandon(abandon) => Abandon { data: None, ..abandon }.into(),
-        other => other,
-    }
-}
 
 /// Whether a refusal shows that no signed copy can ever apply. Only one does that rests on the
 /// request's own bytes, or on what never goes back.

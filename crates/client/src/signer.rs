@@ -20,11 +20,10 @@ use coppice_protocol::{
 };
 use parking_lot::Mutex;
 
-use crate::settle::{Doubts, HeadStart, Payload};
+use crate::doubts::Doubts;
+use crate::sending::{HeadStart, Payload};
 use crate::transport::{Stub, decode};
-use crate::{
-    BatchOptions, Client, Error, WorkStream, span_proof::SpanProof, stream_calls::Shortcut,
-};
+use crate::{BatchOptions, Client, Error, span_proof::SpanProof, stream_calls::Shortcut};
 
 /// How often a serial is read afresh because another process with the same key took it first.
 const MAX_CLASHES: usize = 16;
@@ -186,11 +185,6 @@ impl Signer {
                 answer => return answer.map(drop),
             }
         }
-    }
-
-    /// Opens this machine's work stream. It connects when its first notice is asked for.
-    pub fn work(&self) -> WorkStream {
-        WorkStream::new(self.clone())
     }
 
     pub(crate) fn by_way_of(self, shortcut: Arc<Shortcut>) -> Self {

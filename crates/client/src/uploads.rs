@@ -15,6 +15,7 @@ use futures::stream::FuturesUnordered;
 use tokio::sync::watch;
 
 use crate::finality::in_background;
+use crate::sending::Acceptance;
 use crate::upload_line::Room;
 use crate::write::Pace;
 use crate::{Error, Signer};
@@ -35,17 +36,6 @@ pub struct UploadProgress {
 #[derive(Debug)]
 #[must_use]
 pub struct WitnessUpload(Option<RemoteHandle<Result<(), Error>>>);
-
-/// Who has said that a batch is accepted.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) enum Acceptance {
-    Unknown,
-    /// Nobody has, but the batch's last byte has left, and it is no repeat. So all of its witnesses are missing.
-    Sent,
-    /// The same, and one coordinator has.
-    Told,
-    Agreed,
-}
 
 impl WitnessUpload {
     /// Waits until a majority has them all. After an error, resume with [`Signer::upload_witnesses`].

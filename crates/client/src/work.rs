@@ -254,3 +254,10 @@ async fn next_heartbeat(beat: &mut watch::Receiver<Beat>) -> Option<(Heartbeat, 
         beat.wait_for(|beat| beat.interval.is_some() && !beat.leases.is_empty()).await.ok()?;
     Some((Heartbeat { leases: beat.leases.clone() }, beat.interval? * beat.slowdown))
 }
+
+impl Signer {
+    /// Opens this machine's work stream. It connects when its first notice is asked for.
+    pub fn work(&self) -> WorkStream {
+        WorkStream::new(self.clone())
+    }
+}

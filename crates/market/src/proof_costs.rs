@@ -2,9 +2,8 @@
 
 use coppice_proof::{Declaration, Depth, Position, Profile, StandIn, StandInSettings};
 
-use crate::Amount;
-use crate::Rules;
 use crate::rules::LEAST_BILLED_BYTES;
+use crate::{Amount, Rules};
 
 /// How much longer than it should be a proof may come, and still be judged.
 const SURPLUS_BYTES: u64 = 16 << 10;

@@ -10,8 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::batch::{needs_of, timed_work};
 use crate::commands::{profile_of_batch, seal_time};
-use crate::rollup::RecentBatches;
-use crate::rollup::Rollup;
+use crate::rollup::{RecentBatches, Rollup};
 use crate::{
     Amount, BatchFees, Blob, Market, Refusal, Rewind, Signed, Span, Submission, Timestamp,
 };

@@ -6,23 +6,11 @@
 //! | *may take* a job | it is willing, and not [barred](crate::bars) at present | placement, trials, the calendar, a panel's offers, and the market's check of each offer |
 
 use coppice_proof::{BatchId, Capabilities, RollupName};
-use serde::{Deserialize, Serialize};
 
-use crate::MachineId;
 use crate::batch::Batch;
 use crate::fleet::Fleet;
 use crate::forecast::Forecast;
-
-/// All about a batch that decides whether a machine is willing to work on it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Requirements {
-    /// Whose batch it is.
-    pub rollup: RollupName,
-    /// What a second of its work pays.
-    pub price: u64,
-    /// What a machine must have announced.
-    pub needs: Capabilities,
-}
+use crate::{MachineId, Requirements};
 
 impl Requirements {
     pub(crate) fn of(id: BatchId, batch: &Batch) -> Requirements {

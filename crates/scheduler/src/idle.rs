@@ -4,132 +4,18 @@
 //! the job needs, so it never steps over a machine that cannot take the job. A fleet has about one set
 //! for each release that its provers run.
 
-use std::cmp::Reverse;
-use std::collections::BTreeMap;
-
-use coppice_pages::{Page, PagedSet};
 use coppice_proof::{Capabilities, LeaseTime};
 use itertools::{Either, Itertools};
-use serde::{Deserialize, Serialize};
 
-use crate::fleet::{Fleet, Machine, Scored};
-use crate::{MachineId, Params, Ratio, Slots};
-
-/// It has no entry for a group without an idle machine.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct IdleIndex(BTreeMap<(Capabilities, Opening), Page<Group>>);
-
-/// A server with fewer free slots than this, and than half of its own, has only a [gap](Opening::Gap).
-pub(crate) const LEAST_WIDTH: u32 = 4;
-
-/// What a machine's free slots are good for.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-enum Opening {
-    Open,
-    /// A few slots between a server's leases. They grow into room for a span only if nothing takes them.
-    Gap,
-    /// See [`crate::standby`].
-    Standby,
-}
-
-impl Opening {
-    fn of(machine: &Machine) -> Opening {
-        let Slots { busy, free } = machine.slots;
-        match machine.on_standby_since {
-            Some(_) => Opening::Standby,
-            None if machine.size() > 0 && free < busy.min(LEAST_WIDTH) => Opening::Gap,
-            None => Opening::Open,
-        }
-    }
-}
-
-/// The idle machines that have one set of capabilities, and one kind of opening.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-struct Group {
-    by_score: PagedSet<(Ratio, u64, MachineId)>,
-    /// Each gets one job before any gets two, and the largest is measured first.
-    unknown: PagedSet<(u32, Reverse<u32>, u64, MachineId)>,
-    by_ticket: PagedSet<(u64, MachineId)>,
-    by_trial: PagedSet<(LeaseTime, MachineId)>,
-    by_owner: PagedSet<MachineId>,
-    /// Those that have never had an offer, by their owner and then by their turn for a trial.
-    untried: PagedSet<(u32, LeaseTime, MachineId)>,
-    /// Those whose score is worse than their pace, by their pace.
-    distrusted: PagedSet<(Ratio, MachineId)>,
-    /// The servers, by the logarithm of their free slots. That is their *width*.
-    by_width: Classes,
-    /// All of them, by their [size](crate::tiers::Sizes).
-    by_size: Classes,
-}
-
-/// Machines by some class, and within it by their score.
-type Classes = PagedSet<(u8, Option<Ratio>, u64, MachineId)>;
+use crate::fleet::Fleet;
+use crate::indexes::{Classes, Group, IdleIndex, Opening};
+use crate::machine::Scored;
+use crate::{MachineId, Params, Ratio};
 
 /// The classes that have a machine, in rising order.
 fn classes(index: &Classes) -> impl Iterator<Item = u8> {
     let from = |class| index.range((class, None, 0, MachineId::default())..).next().map(|it| it.0);
     std::iter::successors(from(0), move |class| from(class + 1))
-}
-
-impl IdleIndex {
-    /// Moves a machine from its places as it was `before` to those as it is `after`.
-    pub(crate) fn replace(&mut self, id: MachineId, before: &Machine, after: &Machine) {
-        let [from, to] = [before, after].map(|it| (it.slots.free > 0).then_some(it));
-        let [old, new] = [before, after].map(|it| (it.capabilities, Opening::of(it)));
-        if old == new {
-            self.change(new, id, [from, to]);
-        } else {
-            self.change(old, id, [from, None]);
-            self.change(new, id, [None, to]);
-        }
-    }
-
-    fn change(
-        &mut self,
-        has: (Capabilities, Opening),
-        id: MachineId,
-        states: [Option<&Machine>; 2],
-    ) {
-        /// Leaves the index alone if the machine's entry stays the same.
-        fn shift<T: Ord + Clone + Serialize>(
-            index: &mut PagedSet<T>,
-            states: [Option<&Machine>; 2],
-            entry: impl Fn(&Machine) -> Option<T>,
-        ) {
-            let [from, to] = states.map(|it| it.and_then(&entry));
-            let is_tracked = from == to
-                || from.is_none_or(|it| index.remove(&it)) && to.is_none_or(|it| index.insert(it));
-            assert!(is_tracked, "the index has lost track of a machine");
-        }
-        if let [None, None] = states {
-            return;
-        }
-        let group = &mut **self.0.entry(has).or_default();
-        shift(&mut group.by_score, states, |it| Some((it.score?, it.ticket, id)));
-        shift(
-            &mut group.unknown,
-            states,
-            |&Machine { slots: Slots { busy, free }, score, ticket, .. }| {
-                score.is_none().then_some((busy, Reverse(free), ticket, id))
-            },
-        );
-        shift(&mut group.by_ticket, states, |it| Some((it.ticket, id)));
-        shift(&mut group.by_owner, states, |_| Some(id));
-        shift(&mut group.untried, states, |it| {
-            (!it.is_offered).then_some((id.prover, it.trial_at, id))
-        });
-        shift(&mut group.by_trial, states, |it| Some((it.trial_at, id)));
-        shift(&mut group.distrusted, states, |it| {
-            Some((it.record.pace.get().filter(|&pace| Some(pace) < it.score)?, id))
-        });
-        shift(&mut group.by_width, states, |it| {
-            (it.size() > 0).then(|| (it.slots.free.ilog2() as u8, it.score, it.ticket, id))
-        });
-        shift(&mut group.by_size, states, |it| Some((it.size(), it.score, it.ticket, id)));
-        if group.by_owner.is_empty() {
-            self.0.remove(&has);
-        }
-    }
 }
 
 /// The idle machines that have what a job `needs`.
@@ -279,5 +165,12 @@ impl<'a> Idle<'a> {
     /// The fastest few whose misses count against them, each with its pace.
     pub(crate) fn distrusted(self, params: &Params) -> impl Iterator<Item = (Ratio, MachineId)> {
         self.merged(|group| group.distrusted.iter()).take(params.search_limit).copied()
+    }
+}
+
+impl Fleet {
+    /// The idle machines that have what a job `needs`.
+    pub(crate) fn idle(&self, needs: Capabilities) -> Idle<'_> {
+        Idle { fleet: self, index: self.idle_index(), needs, has_gaps: true, has_standby: true }
     }
 }

@@ -7,8 +7,9 @@ use coppice_proof::{BatchId, JobId, JobSpan, LeaseId, LeaseTime, Position, Span}
 use crate::attempt::{Attempt, Known, State};
 use crate::batch::Batch;
 use crate::check_queue::Delivery;
-use crate::forecast::{Forecast, Limits};
+use crate::forecast::Forecast;
 use crate::learn::{Learner, Lesson};
+use crate::limits::Limits;
 use crate::pool::Pool;
 use crate::shape::{Part, Shape, lead};
 use crate::{Ending, LeaseEvent, MachineId, Offer, Policy, Purpose, Ratio, race};

@@ -10,13 +10,11 @@
 
 use coppice_pages::PagedSet;
 use coppice_proof::{LeaseId, RollupName, Span, SystemName};
-use serde::{Deserialize, Serialize};
 
 use crate::fleet::{Fleet, speed_at};
 use crate::forecast::Forecast;
 use crate::pool::Pool;
-use crate::reserve::Reserve;
-use crate::room::{Room, RoomInPart, Taking};
+use crate::room::{Neighbour, Room, RoomInPart, Taking};
 use crate::shares::Shares;
 use crate::{MachineId, Params, Ratio, Scheduler, Slots};
 
@@ -24,21 +22,6 @@ use crate::{MachineId, Params, Ratio, Scheduler, Slots};
 const MAX_ROOMS: usize = 16;
 /// Among fewer shared machines, one that joins counts at once. More hold room enough until the next refresh.
 const FEW_MACHINES: usize = 64;
-
-/// Another proof system, as of the last refresh of a pool's shares.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Neighbour {
-    system: SystemName,
-    /// The machines that run both systems.
-    machines: PagedSet<MachineId>,
-    /// Their capacity, over the neighbour's whole capacity in its own units.
-    scale: Ratio,
-    /// How many systems divide them.
-    systems: u64,
-    rooms: Vec<RoomInPart>,
-    /// The pool's reserve, as it would be with the neighbour's windows.
-    reserve: Reserve,
-}
 
 /// Slots that a lease holds: their machine, their number, and how long it takes at the usual pace.
 type HeldSlots = (MachineId, u32, Span);

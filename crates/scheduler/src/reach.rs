@@ -10,34 +10,19 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use coppice_proof::{Capabilities, RollupName, Span};
-use serde::{Deserialize, Serialize};
 
-use crate::fleet::{Machine, main_score, speed_at};
+use crate::batch::Reach;
+use crate::fleet::{main_score, speed_at};
 use crate::forecast::Forecast;
+use crate::machine::Machine;
 use crate::pool::Pool;
-use crate::room::{Room, RoomInPart, Taking, Vacancy};
+use crate::room::{NarrowRoom, Room, RoomInPart, Taking, Vacancy};
 use crate::{MachineId, Ratio, Requirements};
 
 /// Each long job is held against the room of so many narrow rollups: those that use most. As many more have a reserve.
 const MAX_NARROW_ROOMS: usize = 16;
 /// The log waits for a refresh, so that reads only so many machines of overruled provers, in equal parts for each rollup.
 const MAX_OVERRULED: usize = 32_768;
-
-/// A narrow rollup's willing machines, as of the last refresh of the shares.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Reach {
-    pub capacity: Ratio,
-    /// See [`Fleet::main_score`].
-    pub main_score: Option<Ratio>,
-}
-
-/// The room of one narrow rollup, and of those that reach no more and can wait no longer.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct NarrowRoom {
-    requirements: Requirements,
-    /// A job that ends counts until the next refresh.
-    part: RoomInPart,
-}
 
 impl NarrowRoom {
     fn is_used_by(&self, forecast: Forecast<'_>, machine: MachineId, work: Span) -> bool {

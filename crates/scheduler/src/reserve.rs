@@ -14,8 +14,8 @@ use coppice_proof::Span;
 use serde::{Deserialize, Serialize};
 
 use crate::Ratio;
+use crate::demand::Demand;
 use crate::forecast::Forecast;
-use crate::shares::Demand;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Reserve {

@@ -3,11 +3,12 @@
 //! A job keeps its slot until it is done, so turns alone cannot protect a short window from long
 //! jobs. Those leave *room*: what such rollups use, and some headroom.
 
-use coppice_proof::{LeaseTime, Span};
+use coppice_pages::PagedSet;
+use coppice_proof::{Span, SystemName};
 use serde::{Deserialize, Serialize};
 
-use crate::shares::Share;
-use crate::{Params, Ratio};
+use crate::reserve::Reserve;
+use crate::{MachineId, Params, Ratio, Requirements};
 
 /// What is kept for the rollups that cannot outwait a job of more work than `tolerance`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -20,29 +21,6 @@ pub(crate) struct Room {
 }
 
 impl Room {
-    /// The room of these rollups in a fleet of this `capacity`, by rising tolerance.
-    pub(crate) fn of<'a>(
-        shares: impl Iterator<Item = &'a Share>,
-        capacity: Ratio,
-        now: LeaseTime,
-        params: &Params,
-    ) -> Vec<Room> {
-        let mut shares = Vec::from_iter(shares);
-        shares.sort_by_key(|share| share.burst.tolerance);
-        let [mut held, mut usage, mut bursts, mut used, mut wanted] = [Ratio::ZERO; 5];
-        let room = shares.into_iter().map(|share| {
-            (held, usage) = (held + share.held, usage + share.usage);
-            let burst = if now < share.burst.until { share.burst.need } else { Ratio::ZERO };
-            bursts = (bursts + burst).min(capacity * params.most_headroom);
-            // Against a rollup that cannot wait, nobody keeps more than its share.
-            used = used + share.usage.min(share.fair);
-            wanted = wanted + (share.usage + burst).min(share.fair);
-            let all = usage + bursts;
-            Room { tolerance: share.burst.tolerance, kept: [used, wanted.min(all), all], held }
-        });
-        room.collect()
-    }
-
     /// All of it that a job of this `work` leaves, whether it is idle or not.
     pub(crate) fn against(&self, work: Span, patience: usize, params: &Params) -> Vacancy {
         let kept =
@@ -121,4 +99,27 @@ impl Vacancy {
         let half = slot.scaled(1, 2);
         (self.wanted - half).max(self.least).max(half).min(self.wanted)
     }
+}
+
+/// The room of one narrow rollup, and of those that reach no more and can wait no longer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct NarrowRoom {
+    pub requirements: Requirements,
+    /// A job that ends counts until the next refresh.
+    pub part: RoomInPart,
+}
+
+/// Another proof system, as of the last refresh of a pool's shares.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Neighbour {
+    pub system: SystemName,
+    /// The machines that run both systems.
+    pub machines: PagedSet<MachineId>,
+    /// Their capacity, over the neighbour's whole capacity in its own units.
+    pub scale: Ratio,
+    /// How many systems divide them.
+    pub systems: u64,
+    pub rooms: Vec<RoomInPart>,
+    /// The pool's reserve, as it would be with the neighbour's windows.
+    pub reserve: Reserve,
 }

@@ -5,12 +5,10 @@
 //! and a command asks about as many rollups as it makes offers.
 
 use coppice_proof::{Capabilities, JobId, RollupName};
-use serde::{Deserialize, Serialize};
 
 use crate::placement::{self, Decision};
-use crate::pool::Pool;
+use crate::pool::{Declined, Pool};
 use crate::race::Want;
-use crate::shares::Turn;
 use crate::standing::FEW_NAMES;
 use crate::{Offer, Purpose, Ratio};
 
@@ -19,18 +17,6 @@ const MAX_FURTHER_ROLLUPS: usize = 96;
 
 /// With fewer slots than this for each waiting job, the fleet has a backlog, and proofs are priced as scarce.
 const SLOTS_PER_WAITING_JOB: u64 = 4;
-
-/// The first rollups in turn want none of the machines that are idle in this tick.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Declined {
-    /// The score of the best of those machines.
-    score: Ratio,
-    /// The last of those rollups, and how many jobs they have waiting.
-    through: (Turn, RollupName),
-    jobs: u64,
-    /// A rollup that has queued a job since.
-    except: Option<RollupName>,
-}
 
 impl Declined {
     /// What still stands once this rollup has queued a job.

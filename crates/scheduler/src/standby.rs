@@ -4,12 +4,9 @@
 //! needs whole servers of the usual pace, and cannot wait for one. So some are on *standby*: they take no job of a rollup that can wait.
 //! They earn less meanwhile, so they take turns.
 
-use coppice_pages::PagedSet;
-use coppice_proof::{Capabilities, LeaseTime, Span};
-use serde::{Deserialize, Serialize};
+use coppice_proof::{Capabilities, Span};
 
 use crate::batch::Batch;
-use crate::fleet::Machine;
 use crate::forecast::Forecast;
 use crate::pool::Pool;
 use crate::{MachineId, Ratio, race};
@@ -22,28 +19,6 @@ const SLOWEST: Ratio = Ratio::of(11, 10);
 
 /// Deadlines are promised up to three quarters of the fleet. Standby may idle half of the rest, in whole servers.
 const FLEET_FOR_EACH_SLOT: u64 = 8;
-
-/// The servers on standby.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Standby {
-    /// By the start of their turns.
-    servers: PagedSet<(LeaseTime, MachineId)>,
-    /// All their slots, busy or free.
-    slots: u64,
-}
-
-impl Standby {
-    pub(crate) fn replace(&mut self, id: MachineId, before: &Machine, after: &Machine) {
-        if let Some(since) = before.on_standby_since {
-            self.servers.remove(&(since, id));
-            self.slots -= before.all_slots();
-        }
-        if let Some(since) = after.on_standby_since {
-            self.servers.insert((since, id));
-            self.slots += after.all_slots();
-        }
-    }
-}
 
 impl Forecast<'_> {
     /// The slots that a batch like this one wants to find on standby.

@@ -3,12 +3,11 @@
 //! The log waits for each command, so one command does a bounded part of what is due. The next
 //! commands do the rest. A small pool never reaches the bounds.
 
-use coppice_proof::{JobId, LeaseTime, RollupName};
-use serde::{Deserialize, Serialize};
+use coppice_proof::{JobId, RollupName};
 
 use crate::attempt::State;
-use crate::pool::Pool;
-use crate::shares::Demand;
+use crate::demand::Demand;
+use crate::pool::{Outage, Pool};
 use crate::{Now, Ratio};
 
 /// How many jobs one command reviews for their alarms.
@@ -19,15 +18,6 @@ const LONG_BACKLOG: usize = 8;
 const MAX_BATCHES: usize = 256;
 /// An outage spares no lease for longer past its expected end than one part in so many of its window.
 const SPARINGS_PER_WINDOW: u64 = 10;
-
-/// The latest outage of the market.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Outage {
-    /// How many offers had been made before its end.
-    pub offers: u64,
-    /// By when provers have had time to return.
-    pub spared_until: LeaseTime,
-}
 
 impl Pool {
     pub(crate) fn tick(&mut self, now: Now) {

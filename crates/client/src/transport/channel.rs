@@ -26,8 +26,7 @@ use tonic::{Status, body::Body, transport};
 use tower::Service;
 
 use super::worker::{Road, Roads};
-use super::{Index, Objection, Transport, decode, no_answer};
-use crate::electorate::Chains;
+use super::{Chains, Index, Objection, Transport, decode, no_answer};
 use crate::seen_history;
 
 /// The least time between two rounds of proofs on one connection.

@@ -22,29 +22,13 @@ use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, sleep_until};
 
 use super::{Haste, Index, Progress, Transport, waits};
+use crate::eras::{Electorate, urls_of};
 use crate::seen_history::with_report;
 use crate::{Error, notes};
 
 /// How many downloads from one coordinator keep a poll from running out of patience. A liar could
 /// otherwise do so for ever, by sending the same false bytes.
 const DOWNLOADS_PER_VOTER: usize = 3;
-
-/// A set of members that some coordinator calls the present one. A poll ends when a majority of any
-/// of them agrees, and at least half of each that is latest. Half include an honest member.
-#[derive(Clone, PartialEq)]
-pub(crate) struct Electorate {
-    pub(crate) members: Proposal,
-    /// The published URLs of those who were members before, and have left.
-    pub(crate) former: Vec<RpcUrl>,
-    /// Whether no coordinator has shown their successors.
-    pub(crate) is_latest: bool,
-}
-
-/// Where the members are. The market knows less of URLs than we do, so some may be left out.
-pub(crate) fn urls_of(proposal: &Proposal) -> Vec<RpcUrl> {
-    let dialable = proposal.members.iter().filter(|it| it.rpc_url.parse::<RpcUrl>().is_ok());
-    dialable.map(RpcUrl::of).collect()
-}
 
 /// The key that `url` is proven to lead to, if any.
 fn proven(url: &RpcUrl, electorate: &Proposal) -> Option<Address> {

@@ -4,12 +4,12 @@ use std::convert::Infallible;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
+use coppice_market::Span;
 use tokio::time::{sleep, timeout};
 
 use super::{Drill, History, Progress};
 use crate::live::Stage;
 use crate::live::fleet::Fleet;
-use coppice_market::Span;
 
 /// The time to make good in a drill whose scenario names none.
 pub(super) const MAKE_GOOD: Span = Span::seconds(60);

@@ -12,7 +12,6 @@ use coppice_proof::{
     Address, BatchId, Digest, JobId, Manifest, Position, Sequence, StandIn, StandInSettings, State,
     Tree,
 };
-
 use rustc_hash::FxHashSet;
 
 use super::coordinators::signed;

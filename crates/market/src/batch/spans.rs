@@ -10,8 +10,7 @@ use coppice_proof::{Address, Digest, JobSpan, Position, Task, Work};
 use super::Batch;
 use super::inputs::digest_of_children;
 use crate::lease::{Lease, State, Terms};
-use crate::{Amount, Child, Policy, Rules, SpanJob, SpanTerms};
-use crate::{Assignment, LeaseId};
+use crate::{Amount, Assignment, Child, LeaseId, Policy, Rules, SpanJob, SpanTerms};
 
 /// The part of an [`Assignment`](crate::Assignment) that says what to prove.
 pub(crate) struct Description {

@@ -3,8 +3,7 @@
 use coppice_proof::{Address, MachineName};
 use coppice_scheduler::Scheduler;
 
-use super::Prover;
-use super::Voice;
+use super::{Prover, Voice};
 use crate::{Market, Pot, Refusal};
 
 impl Market {

@@ -1,12 +1,12 @@
 //! Why a prover is or is not getting work: the scheduler, seen from one machine.
 
+use std::collections::BTreeMap;
+
 use coppice_proof::{Address, BatchId, Capabilities, SystemName};
 use serde::{Deserialize, Serialize};
 
 use super::Prover;
-use crate::Amount;
-use crate::{Market, Pot, Standing};
-use std::collections::BTreeMap;
+use crate::{Amount, Market, Pot, Standing};
 
 /// Why a prover is or is not getting work, from the bleakest to the best.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, strum::Display)]

@@ -24,9 +24,10 @@ use coppice_proof::{BatchId, JobId, Span};
 
 use crate::batch::{Batch, Job, Need, Place};
 use crate::calendar::Calendar;
-use crate::fleet::Scored;
 use crate::forecast::Forecast;
-use crate::idle::{Idle, LEAST_WIDTH};
+use crate::idle::Idle;
+use crate::indexes::LEAST_WIDTH;
+use crate::machine::Scored;
 use crate::reserve::Reserve;
 use crate::room::{Room, Taking, Vacancy};
 use crate::shape::Shape;

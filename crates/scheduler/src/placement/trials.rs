@@ -5,8 +5,8 @@
 
 use super::Candidate;
 use crate::calendar::Calendar;
-use crate::fleet::{Machine, Scored};
 use crate::forecast::Forecast;
+use crate::machine::{Machine, Scored};
 use crate::{MachineId, Ratio, Slots};
 
 /// Of a rollup's batches, and of its tight ones, which lose round trips by it.

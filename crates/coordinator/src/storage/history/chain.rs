@@ -7,9 +7,8 @@ use std::ops::Range;
 
 use coppice_protocol::codec::decode;
 
-use super::Link;
 use super::page::{EncodedPage, Page, first_page};
-use super::{Chapter, View, keys::Key};
+use super::{Chapter, Link, View, keys::Key};
 use crate::storage::Storage;
 
 const EXCERPT_BYTES: usize = 1 << 20;

@@ -2,8 +2,9 @@
 
 use std::{collections::BTreeMap, ops::Range, sync::atomic::Ordering::Relaxed};
 
-use super::Search;
-use super::{View, checked::Followed, keys::Key, lineage::Doubt, page::Page, record::Record};
+use super::{
+    Search, View, checked::Followed, keys::Key, lineage::Doubt, page::Page, record::Record,
+};
 use crate::storage::{Storage, Unavailable, peers::Request};
 
 const MOST_PAGES: usize = 32;
