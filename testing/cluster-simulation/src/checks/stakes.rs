@@ -93,7 +93,14 @@ struct Deeds {
 impl Stakes {
     pub(super) fn inspect(&mut self, world: &World) {
         let now = world.now();
-        if !world.plot.checks_stakes() || now < self.next_glance {
+        if !world.plot.checks_stakes() {
+            return;
+        }
+        // A jam may show in the readings for less than a glance.
+        for node in world.hosts().filter_map(|host| host.node()) {
+            node.inspect(|market, _| self.note_jam(market));
+        }
+        if now < self.next_glance {
             return;
         }
         self.next_glance = now + GLANCE;
@@ -156,15 +163,18 @@ impl Stakes {
         }
     }
 
-    fn note_leases(&mut self, market: &Market, now: Duration) {
-        if market.lease_time() < self.lease_time {
-            return;
-        }
+    fn note_jam(&mut self, market: &Market) {
         let earned =
             majority_delay(market).scaled(GRACE_PER_DELAY, 1) - market.rules().lease_allowance;
         let longest = market.rules().longest_slash_delay().scaled(1, 2);
         let ends_at = market.lease_time() + earned.min(longest).scaled(2, 1);
         self.grace_ends_at = self.grace_ends_at.max(ends_at);
+    }
+
+    fn note_leases(&mut self, market: &Market, now: Duration) {
+        if market.lease_time() < self.lease_time {
+            return;
+        }
         let grace = (self.grace_ends_at - market.lease_time()).scaled(1, 2);
         self.batches.extend(market.open_blobs().map(|(batch, _)| batch));
         self.batches.retain(|batch| market.batch(*batch).is_some());
