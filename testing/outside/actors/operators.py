@@ -24,9 +24,10 @@ def registration(name, depth, padding, window, limit, work):
     return pb.Registration(name=name, profile=profile, start=bytes(32), window=window, backlog_limit=limit)
 
 
-def submit(client, rollup, sequence, transactions, node=None, account=None, epoch=None, leaves=None, max_fee=None, **more):
+def submit(client, rollup, sequence, transactions, node=None, account=None, epoch=None, leaves=None, max_fee=None, label=None, **more):
     submission = pb.Submission(batch=dict(rollup=rollup, sequence=sequence, epoch=epoch), data=blob(pack(transactions)), sealed_at=int(time.time() * 1000), **more)
     action = dict(submit_extended=dict(submission=submission, leaves=leaves, max_fee=max_fee)) if (leaves, max_fee) != (None, None) else dict(submit=submission)
+    if label: action = dict(submit_labelled=dict(submission=action["submit_extended"], label=label))
     return client.call("SubmitBatch", client.sign(account, **action), transactions, node)
 
 
@@ -62,7 +63,7 @@ async def operator(me, impostor, until):
 
 
 async def planner(me, until):
-    """Submits trees of any size, mostly with witnesses. Each witness comes late, and may come twice, or after false bytes under its name."""
+    """Submits trees of any size, mostly with witnesses, and half with labels. Each witness comes late, and may come twice, or after false bytes under its name."""
     await me.order(register=registration(me.name, *ROLLUPS[me.name][:5]))
     rng, n, common = me.rng, 0, me.rng.randbytes(30_000)  # Many leaves and batches share one witness.
     async def bring(batch, witness):
@@ -77,7 +78,7 @@ async def planner(me, until):
             leaves, batch = rng.choice([1, 2, 3, 4, 5, 6, 7, 11, rng.randint(9, 33)]), transactions_for(me)
             if rng.random() < 0.7: batch = Planned(batch, [common if rng.random() < 0.15 else rng.randbytes(rng.choice([0, 40, 8192, 8193, 50_000, 300_000])) for _ in range(leaves)])
             await me.once(me.anywhere(), "GetQuote", pb.QuoteQuery(rollup=me.name, data_bytes=len(pack(batch)), leaf_count=leaves, witness_bytes=witness_bytes(batch)))
-            if (await submit(me, me.name, n, batch, me.anywhere(), leaves=leaves)).answer:
+            if (await submit(me, me.name, n, batch, me.anywhere(), leaves=leaves, label=n % 2 and f"blocks {n} to {n + leaves}")).answer:
                 for witness in dict.fromkeys(filter(None, witnesses_of(batch))): uploads.create_task(bring(pb.BatchId(rollup=me.name, sequence=n), witness))
                 n += 1
             await rest(me, until)

@@ -9,7 +9,7 @@ from .verdict import check
 @check
 def trees(r, want):
     for c in r.good("submit"):
-        if leaves := parse(c.request.payload).action.submit_extended.leaves:
+        if leaves := extended(parse(c.request.payload).action).leaves:
             want((c.answer.admitted.leaves, c.answer.admitted.depth) == (leaves, (leaves - 1).bit_length()), "P90 a batch has the tree that it asked for", batch_key(c.answer.admitted.batch))
     for c, offer in r.told:
         if (b := r.batches.get(key := lease_key(offer.lease)[:2])) and (leaves_of(b.admission).bit_count() > 1 or witnesses_of(r.transactions(key))):

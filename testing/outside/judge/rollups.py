@@ -69,6 +69,7 @@ def batches(r, want):
         want(checked and checked[0] == b.admission.end, "P1 the proof covers exactly the batch", key)
     for c, now in sightings(r):
         if not (b := r.batches.get(key := key_of(now))): continue
+        if key in r.admissions: want(now.label == parse(r.admissions[key].request.payload).action.submit_labelled.label, "P191 a batch has the label that was signed", key, c.node)
         if now.HasField("finality"): want(now == b, "P2 finality never changes", key, c.node)
         if now.HasField("abandonment"): want(not now.HasField("finality") and now.abandonment.at == b.abandonment.at, "P32 what is abandoned stays so, and is never final", key, c.node)
     for c in r.good("ListBatches"):
