@@ -308,3 +308,23 @@ Half of the seeds now found their network on a local anvil. Each of the 25 new a
 
 One check in it was weak. The part `mishaps` counted the others' wins from the moment of a stop, so their leases in hand could satisfy it. It now counts from the end of the pause.
 The part `old` prints what six commands of 0.3.0 say, and asserts nothing of them.
+
+**The price.** Its author let the judge accept any fee in the band. That alone would pass an overcharge of two thirds, so `P31` now also requires that readers were shown such a price.
+The fleet here is never busy enough to move it, so a price above the rule's has not been met from outside.
+
+**The runs.** Each is 420 s, but for 4 and 3001, of 100 s. The load average was 120 to 440 on 32 cores.
+
+| program | seeds | result |
+|---|---|---|
+| `a1c5e507` | 2002, 2004, 3001 | passed |
+| the same | 4, 1007, 1009, 1015, 2001, 2007 | failed on the checker's own errors, above. In 2007 the freeze overtook the last deposit, so no refund was tried. 2001's wait for the price counted against the rest. Seed 4 also failed `P17`: in 100 s, four machines of the plain stand-in had no offer |
+| the same | 1004, 2012, 2013, 2014 | 7, 10, 40 and 7 leases were excused, each 30 s after its last moment. All four seeds have time to make good |
+| `75777596`, with both fixes | 1004, 2012, 2013, 2014 | passed. One lease was excused, in doubt after a revocation |
+| later debug builds | 4003, 4004, and 4007 with the moving price | passed |
+| the same | 4001 | **failed `P44` and `P24`,** as below |
+
+Of the 40 in seed 2013, the new exception for missing inputs at first hid twelve, since a power cut came near their last moment. It now applies only to a lease that was settled in the usual time.
+
+**Seed 4001 is open.** A prover sent its valid proof 12 s before its expiry, during a storm with one wiped disk, and no node answered until the lease had expired. The lease was excused 211 s later, and so outlasted the rest.
+By its times that is [a proof in doubt](bugs/withheld-proof-in-doubt.md), which is a stated limit; the nodes' arrivals were not read. The judge was left as it is, so a seed can fail that way.
+`P17` has the flaw that `P42` had, since nothing bounds a newcomer's wait. It has held in every run of 420 s.

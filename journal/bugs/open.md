@@ -54,6 +54,7 @@ These have no test:
 - A flood that fills the coordinators' CPU [slowed small rollups](../overload-on-real-processes.md) by 10 to 20 times. Rollups now take turns at offers, but that has not been measured on real processes.
 - [Thin lines](../full-lines.md#what-is-missed) carry a half to three quarters of what they could, and a flood on them slows small rollups by up to 8 times.
 - A drill whose provers are starved of CPU [reports `fair_slashes`](starved-provers-in-a-drill.md) for proofs that they sent too slowly. This has no test.
+- The outside checker can [fail on `P44` and `P24`](../outside-check.md#with-spans-and-the-bridge-for-release-04) when a last-moment proof meets a storm, as in seed 4001. That is a proof in doubt, for which its judge makes no exception.
 - If a network's very first long proofs are a burst, on lines of 50 Mbit/s or less, it can cause elections until the lines have been measured. This has no test.
 - A stall on a program's job [holds its slot](stalls-on-programs-use-up-slots.md) 2.5 times as long as on another, which can make batches late.
 - Such stalls make the seeds 610020 and 610067 of `--conditions` late. Seed 610071 is late too, untraced and with no test.

@@ -8,6 +8,7 @@ from record import *
 from .verdict import check
 
 PRICE_CEILING = 1_666_666  # The default rule, in millionths.
+REPRICED_EVERY = 60  # Seconds.
 
 
 @check
@@ -129,6 +130,11 @@ def fees(r, want):
         prices = [price(rate, key, leaves_of(b.admission), size, works) for rate in ([paid[key]] if key in paid else r.prices.values())]
         want(fits(key, (b.admission.fee, b.admission.handling_fee), prices), "P31 the fees follow the formula", key)
         taken_off[rollup_of(key)] += prices[0][1] - b.admission.handling_fee
+    shown = [(c.start, c.answer.price) for c in r.good("GetQuote", "GetMarket")]
+    for key, (least,) in charged.items():
+        if key not in r.admissions: continue
+        near = (it for time, it in shown if abs(time - r.admissions[key].end) < 2 * REPRICED_EVERY)
+        want(paid[key] == least or any(it >= paid[key] and it in band(least) for it in near), "P31 a batch pays more than the rule's price only if readers are shown as much", key, paid[key])
     for job, winner in r.winners.items():
         if job != job_key(winner.lease.job): saved[rollup_of(job)] += 10_000 * max(0, ROLLUPS[rollup_of(job)][1] - 1024) / 2**20
     for name in r.setup.get("systems", ()) if r.rested else ():
