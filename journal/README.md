@@ -164,6 +164,7 @@ Many entries end with the exact rules and rare cases that the manual leaves out.
 - [The figures of release 0.1.0, and what a hundred times the load would need](figures-of-0.1.md)
 - [The smaller figures of release 0.4.0](figures-of-0.4.md)
 - [A check from outside](outside-check.md)
+- [A newcomer's test of release 0.4](newcomer-0.4.md)
 - [The smaller changes of each release](smaller-changes.md)
 - [An attack by a stranger to the code](attack.md) · `ba44250`
 
