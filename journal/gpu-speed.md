@@ -90,7 +90,7 @@ The experiments, with their variables, are commit `db81a571`.
 
 ## The curve tables, without a card
 
-Six more requests for the H200 were refused, over an hour. So nothing here ran on a card, and 4.37 s and 112 GPUs still stand.
+Seven more requests for the H200 were refused, over an hour. So nothing here ran on a card, and 4.37 s and 112 GPUs still stand.
 
 A leaf's 19 s of CPU are mostly OpenVM's filling of the curve's rows. We had meant to move that to the GPU. Its source shows cheaper causes:
 

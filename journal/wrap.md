@@ -56,6 +56,8 @@ The wrap is its own program, so that coordinators and CPU provers do not compile
 No card could be had in over an hour of asking, so a busy CPU made the recorded proofs: 2,460 CPU-seconds for the keys, and about 3,500 for each wrap, at 31 GiB.
 Both a merge and a lone leaf wrap under the one verifier. On anvil `settle` took 486,521 gas for three leaves, where the trial's bare verifier took 359,720. The rest is the claim, the storage and loops over bytes, and was not tuned.
 The demo's steps ran in three parts: the proofs, the wrap, and the script as a whole with a stand-in for the wrap.
+Later `demo 1 4` ran whole, with a real wrap, and settled the first anvil's latest block. It built the backend, the wrap and the guest itself, and was given `coppice` and `coppice-evm`.
+That took 9,000 CPU-seconds with its builds, and 83 minutes of a crowded machine.
 
 A test once had `settle` print the state from before its batch. Two reads at one block hash had disagreed, most likely because anvil answers from the state that it is mining.
 So `next` and `state` now come in one read, and the state that is printed must itself show the work done.
