@@ -83,3 +83,19 @@ No coordinator warned of an overload. A run of 75 s with no outage had 141 of 14
 
 **The question.** Workers now get bytes [by their pace](../crates/protocol/src/balance.rs), and [slow witnesses](slow-witnesses.md) no longer throttle offers or break spans up. Both were measured at an eighth of the load.
 Do 140 cores now carry all of it through the outage? One machine still cannot move those bytes, so the cluster is as before.
+
+**The answer.** No. `75777596` was calm for three minutes, and collapsed in the outage. We stopped it after six minutes, so it has no report.
+
+| seconds | offers a second | MB/s into a worker | a delivery, median s | jobs waiting | late batches so far |
+|---|--:|--:|--:|--:|--:|
+| 80 to 180, calm | 50 to 70 | 80 to 160 | 0.8 | 0 | 4, of which 3 in the first 40 s |
+| 220, in the outage | 225 | 130 to 290 | 1.4 | 2,400 | 13 |
+| 280 | 230 | 120 to 220 | 5.5 | 8,400 | 33 |
+| 360 | 190 | 110 to 160 | 1.9 | 18,300 | 296 |
+
+`giant` kept up, and workers took all 466 witnesses a second. But [the backlog broke spans up](backlogs-keep-spans.md), their proofs [filled the couriers unseen](slow-witnesses.md), and at 310 s nearly every slot waited for an acknowledgement.
+From 240 s `giant` was refused for lack of space: an unproved leaf reserves 1.5 MB, and a worker had 24 GB of disk. That may have held it back in the second run too, where we did not record it.
+
+## The fourth run
+
+**The question.** Both causes have a fix, and neither fix could be tried at this load on one machine. Does the same cluster now get through the outage?

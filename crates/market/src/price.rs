@@ -49,7 +49,9 @@ impl Meter {
         rules.price.scaled(load, TARGET_LOAD).max(floor).clamp(rules.price, highest)
     }
 
-    fn post(&mut self, floor: Amount) {
+    /// With no working stake there is no `floor`. The last one then stands, or a batch that came while the
+    /// provers were away would keep a price for which none of them works.
+    fn post(&mut self, floor: Option<Amount>) {
         let (running, recent) = (std::mem::take(&mut self.running), &mut self.recent);
         // A fleet's first minute is not a mean over fifteen, so it is taken to have been idle before.
         if recent.capacity == 0 {
@@ -58,12 +60,12 @@ impl Meter {
         let add = |sum: u64, sample| (sum - sum.div_ceil(MEMORY)).saturating_add(sample);
         recent.won = add(recent.won, running.won);
         recent.capacity = add(recent.capacity, running.capacity);
-        self.floor = floor;
+        self.floor = floor.unwrap_or(self.floor);
     }
 }
 
 /// The least of these floors that half of their stake accepts.
-fn median(mut floors: Vec<(Amount, Amount)>) -> Amount {
+fn median(mut floors: Vec<(Amount, Amount)>) -> Option<Amount> {
     floors.sort_unstable();
     let mut rest: Amount = floors.iter().map(|&(_, stake)| stake).sum();
     let half = rest.scaled(1, 2);
@@ -71,7 +73,7 @@ fn median(mut floors: Vec<(Amount, Amount)>) -> Amount {
         rest -= stake;
         rest <= half
     };
-    floors.into_iter().find(reaches_half).map_or(Amount::ZERO, |(floor, _)| floor)
+    floors.into_iter().find(reaches_half).map(|(floor, _)| floor)
 }
 
 impl Market {
@@ -162,13 +164,24 @@ mod tests {
     }
 
     #[test]
+    fn the_floor_stands_while_every_prover_is_away() {
+        let mut meter = Meter::default();
+        let prices = [Some(1_300), None, Some(0)].map(|floor| {
+            meter.post(floor.map(Amount));
+            meter.price(&Rules::default()).0
+        });
+        assert_eq!(prices, [1_300, 1_300, 1_000]);
+    }
+
+    #[test]
     fn it_takes_more_than_half_of_the_stake_to_hold_out_for_a_floor() {
         let median = |all: &[(u64, u64)]| {
-            median(all.iter().map(|&(floor, stake)| (Amount(floor), Amount(stake))).collect()).0
+            median(all.iter().map(|&(floor, stake)| (Amount(floor), Amount(stake))).collect())
+                .map(|it| it.0)
         };
-        assert_eq!(median(&[]), 0);
-        assert_eq!(median(&[(1_500, 50), (0, 50)]), 0);
-        assert_eq!(median(&[(1_500, 51), (0, 50)]), 1_500);
-        assert_eq!(median(&[(1_500, 1), (1_200, 1), (1_100, 1)]), 1_200);
+        assert_eq!(median(&[]), None);
+        assert_eq!(median(&[(1_500, 50), (0, 50)]), Some(0));
+        assert_eq!(median(&[(1_500, 51), (0, 50)]), Some(1_500));
+        assert_eq!(median(&[(1_500, 1), (1_200, 1), (1_100, 1)]), Some(1_200));
     }
 }
