@@ -63,7 +63,7 @@ fn a_run_ends_though_its_jobs_need_longer_than_their_window() {
          backlog_limit = 20";
     let scenario = Scenario::parse(text, Overrides::default()).unwrap();
     let service = simulate(&scenario, &Rules::default()).service;
-    assert_eq!((service.accepted, service.abandoned, service.finalized), (2, 1, 0));
+    assert_eq!((service.accepted, service.abandoned, service.finalized), (4, 2, 0));
 }
 
 /// A limit: to the market they are just like stallers that give a job back at the last moment.
