@@ -15,7 +15,7 @@ const FILE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/rules.toml");
 const HEADING: &str = "# Written by `cargo xtask rules`. See tests/rules.rs.\n";
 /// The version of the last release. A later one runs on no network yet, so its rules may still change.
 /// Making a release sets this to `VERSION`.
-const RELEASED: u32 = 7;
+const RELEASED: u32 = 8;
 /// What chooses the commands.
 const PLAYER: [&str; 6] = [
     include_str!("../src/dice.rs"),
