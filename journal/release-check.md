@@ -21,7 +21,7 @@ At one failure in 200 seeds, the whole step must be expected to find more.
 | The guard `thin_uplink` | the case's | Its four proofs had become one span. Its network now has no spans, and it holds |
 | The guard `doubts forgotten_briefly` | the case's | The proxies delivered a dead node's proof after the cut. So it broke off, or held for no reason. They now lose those bytes, and it held four times of four. *A wrong guess:* that the cut came late. Waiting for it changed nothing |
 | The guard `changes` | the machine's | It was refused with `out_of_space` twice, on a disk that dozens of other nodes shared. It held on a file system of its own |
-| The planted bug `resumed-before-repriced` | the story's, and **open** | The fuzzer catches it, but `one_amendment_may_cut_the_price_and_make_a_dearer_batch_final` no longer does. Probably the batch now closes after the amendment, when its custody is renewed |
+| The planted bug `resumed-before-repriced` | the story's | The fuzzer caught it, but `one_amendment_may_cut_the_price_and_make_a_dearer_batch_final` did not: a suspended system's batch gets no custody, so it became final only after the amendment. The story now has custody first, and catches it |
 
 ## What was made cheaper
 

@@ -159,10 +159,14 @@ fn one_amendment_may_cut_the_price_and_make_a_dearer_batch_final() {
     world.set_terms(1, moved()).unwrap();
     world.admit(kestrel(1));
     world.join_only(BEN, other_system());
+    world.takes_custody = false;
     world.prove_everything(BEN);
-    world.agree_to(&[Change::SuspendSystem(other_system())]);
     world.join_only(ADA, system());
     world.prove_everything(ADA);
+    // Its custody has been called for, so the amendment itself makes the second batch final.
+    world.agree_to(&[Change::SuspendSystem(other_system())]);
+    world.takes_custody = true;
+    assert!(world.market.awaits_custody(kestrel(1)));
 
     world.amend(&[set("price", 900), Change::ResumeSystem(other_system())]);
     let next_final = world.market.rollup(kestrel(0).rollup).unwrap().next_final.0;
