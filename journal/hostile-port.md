@@ -113,3 +113,36 @@ the rest, and so may operators. A connection that finds no place as a regular st
 - An upload fails when it falls 10 s behind 16 kB/s. A connection has 2,048 calls at once.
 - A connection is closed if it makes no call in its first 10 s, or later none for two minutes.
 - An address may start 10,000 handshakes at once, and then 2,000 a second. Further ones wait their turn, or are closed if the seats are full.
+
+## Charges and smaller bounds
+
+As of release 0.4.0.
+
+[Bounds](../docs/bounds.md) has each call's memory and work. A connection in debt is not read, and an answer counts against it until it has been sent.
+
+| port | call | also charged for |
+|---|---|---|
+| public | `ShowPromotion` | 16 calls |
+| public | `GetBridge`, `GetHolding`, `GetPendingSheet` | a sheet: 1.5 calls more |
+| public | `GetLedger`, `FollowLedger`, `WatchRollup` | each item |
+| public | `ListEntries`, `ListSlashes`, `ListBatches`, `ListAttempts` | each item |
+| public | `ListBatchesAtRisk` | each rollup |
+| public | `WatchTree` | each job and each record |
+| public | `Send` | four calls, if applied |
+| public | `Work` | each stream call, as a call |
+| worker | `Attend` | seven calls |
+| worker | `Deliver` | seven calls if it fails. If it succeeds, only a sixteenth of its bytes |
+| worker | `UploadBlob` | the same, or fourteen calls if its bytes are wrong |
+| worker | `GetInputs` | the same |
+| worker | `WatchInputs` | the same |
+
+Any call may demand [heads of history](../docs/api.md#eras). Each of those 28 at most costs a lookup, unless the node has lately seen it. A read may first wait for [a tick](../docs/api.md#amounts), which costs one copy of the market for all who wait.
+
+The threads that serve clients queue nothing but the tasks of connections and calls.
+Each call counts as 12 KiB of its class's memory, and four times a second those who hold most are closed until the rest fit.
+
+A claim raises its connection's allowance by the job's bytes. If the job is given back, the account's next work stream is charged for them, and the account gets no such allowance for a second for each 2 MB.
+
+A key that makes 64 of 65,536 genuine signatures gets a table of 53 kB, which makes its later signatures cheaper to check. A node keeps at most 1,024 tables.
+
+An `Introduction` on the peer port: any node checks the first change after its own anchor. Only one that is not ready, and has asked its members in vain, takes the rest. One is checked at a time. From a stranger: one for each connection, of 1 MiB (about 300 changes of five members) within 10 s, charged as 16 calls and its bytes. All share 32 MiB.
