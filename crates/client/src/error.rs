@@ -57,10 +57,11 @@ pub enum Error {
         /// The rewind that was undone.
         rewind: Rewind,
     },
-    /// The rollup's owner has changed how its batches are proved, and the caller has not accepted that.
+    /// The rollup's owner has changed how its batches are proved, and the caller has not accepted that
+    /// with [`Operator::pin_profile`](crate::Operator::pin_profile).
     #[error(
-        "{batch} is proved with {} and the settings {:?}, which is not what you accepted; if the \
-         rollup's owner meant that, accept it with `Operator::pin_profile`",
+        "{batch} is proved with {} and the settings {:?}, which is not what you accepted; accept \
+         it only if the rollup's owner meant that",
         profile.system,
         profile.settings
     )]

@@ -58,7 +58,8 @@ pub enum Refusal {
     #[error("the rollup's next batch is number {}; submit that one first", expected.0)]
     SequenceGap { expected: Sequence },
     #[error(
-        "batch {0} was accepted with other transactions or terms; submit these under the next number"
+        "batch {0} was accepted with other transactions, or another label, tree or start; only new \
+         transactions belong under the next number"
     )]
     BatchConflict(BatchId),
     #[error("this names the wrong epoch of {0}; read the rollup's epoch and next number again")]

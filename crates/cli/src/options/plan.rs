@@ -35,8 +35,7 @@ impl PlanFile {
     pub(crate) fn read(path: &Path) -> Outcome<Self> {
         let unreadable =
             |error| Failure::bad_input("bad_plan", format!("{}: {error}", path.display()));
-        let text = files::read_text(path)?;
-        let mut file: Self = serde_json::from_str(files::without_bom(&text)).map_err(unreadable)?;
+        let mut file = Self::parse(&files::read_text(path)?).map_err(unreadable)?;
         for witness in file.leaves.iter_mut().filter_map(|leaf| leaf.witness.as_mut()) {
             *witness = path.parent().unwrap_or(Path::new("")).join(&witness);
         }
@@ -45,9 +44,13 @@ impl PlanFile {
 
     /// A plan whose leaves name these `witnesses`, and no files.
     pub(crate) fn with_witnesses(json: &[u8], witnesses: BTreeMap<String, Bytes>) -> Outcome<Self> {
-        let plan =
-            serde_json::from_slice(json).map_err(|error| Failure::bad_input("bad_plan", error));
-        Ok(Self { in_memory: Some(witnesses), ..plan? })
+        let text = str::from_utf8(json).map_err(|error| Failure::bad_input("bad_plan", error))?;
+        let plan = Self::parse(text).map_err(|error| Failure::bad_input("bad_plan", error))?;
+        Ok(Self { in_memory: Some(witnesses), ..plan })
+    }
+
+    fn parse(text: &str) -> serde_json::Result<Self> {
+        serde_json::from_str(files::without_bom(text))
     }
 
     fn load(&self, witness: &Path) -> Outcome<Bytes> {

@@ -115,6 +115,7 @@ async fn a_good_proof_under_other_settings_than_were_pinned_is_not_called_bad() 
 
     let error = operator.verified_proof(FIRST, start, &transactions()).await.unwrap_err();
     assert_eq!(error.code(), "profile_changed");
+    assert!(!error.to_string().contains("::"), "programs in any language are shown this");
     operator.pin_profile(FIRST, profile);
     operator.verified_proof(FIRST, start, &transactions()).await.unwrap();
 }

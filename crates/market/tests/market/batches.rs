@@ -97,6 +97,8 @@ fn bad_submissions_are_refused() {
     };
 
     assert_eq!(attempt(0, "other", |_| ()), RefusalCode::BatchConflict);
+    let advice = Refusal::BatchConflict(kestrel(0)).to_string();
+    assert!(advice.contains("label, tree or start; only new transactions"), "{advice}");
     assert_eq!(attempt(2, "early", |_| ()), RefusalCode::SequenceGap);
     assert_eq!(attempt(1, "", |_| ()), RefusalCode::EmptyBatch);
     assert_eq!(

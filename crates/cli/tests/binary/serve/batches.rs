@@ -88,7 +88,9 @@ fn a_program_s_batch_comes_as_a_form_with_its_plan_and_witnesses() {
     };
     // That file is in the service's working directory, and must not be read.
     assert!(put(&[0, 1]).contains(r#""code":"bad_plan""#));
-    assert_eq!(put(&[0, 1, 2]), put(&[2, 1, 0]));
+    let accepted = put(&[0, 1, 2]);
+    operator.write("plan.json", format!("\u{feff}{}", operator.run("cat plan.json")));
+    assert_eq!(accepted, put(&[2, 1, 0]));
     let _prover = programs::prover(&network);
     assert_eq!(succeed(&operator, "GET /v1/proofs?from=0", b"")["admission"]["end"], json!(end));
 }

@@ -31,11 +31,14 @@ fn neither_a_web_page_nor_another_user_can_spend_the_operator_s_money() {
         (right.replace("Host", "X-Other"), 403, "forbidden"),
         (right.replace("application/octet-stream", "text/plain"), 415, "bad_content_type"),
         (right.replace(BYTES, ""), 415, "bad_content_type"),
+        (right.replace("application/", "text/plain; application/"), 415, "bad_content_type"),
+        (format!("{right}Content-Encoding: gzip\r\n"), 415, "bad_content_type"),
     ] {
         assert_eq!(put(&headers).refusal(), (status, code.into()), "{headers}");
     }
     assert_eq!(succeed(&operator, "GET /v1/rollup", b"")["next_sequence"], 0);
     assert_eq!(put(&right.replace("127.0.0.1", "localhost")).status, 200);
+    assert_eq!(put(&right.replace("octet-stream", "Octet-Stream ; charset=binary")).status, 200);
 
     let mode = |file| operator.path(file).metadata().unwrap().permissions().mode() & 0o777;
     assert_eq!([mode("served"), mode("served/endpoint.json")], [0o700, 0o600]);
@@ -77,6 +80,16 @@ fn bad_input_gets_an_error_in_json_and_an_excess_is_refused_unread() {
         let headers = format!("{}{kind}Content-Length: 5000000000\r\n", endpoint.credentials());
         let answer = Answer::read(endpoint.send_raw("PUT /v1/batches/0", &headers, b"").unwrap());
         assert_eq!(answer.unwrap().refusal(), (413, "too_large".into()));
+    }
+    let Endpoint { place, token } = endpoint;
+    for encoded in [
+        "-H 'Content-Type: application/octet-stream' -H 'Transfer-Encoding: gzip, chunked' -d a",
+        "-F 'transactions=a;headers=\"Content-Encoding: gzip\"'",
+    ] {
+        let answer = operator.run(&format!(
+            "curl -sS -X PUT -H 'Authorization: Bearer {token}' {encoded} http://{place}/v1/batches/0"
+        ));
+        assert!(answer.contains("send the batch uncompressed"), "{answer}");
     }
     assert_eq!(operator.run("ls served/batches"), "");
 }

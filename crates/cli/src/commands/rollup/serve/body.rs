@@ -5,7 +5,8 @@ use std::time::Duration;
 
 use axum::body::{Body, HttpBody};
 use axum::extract::Request;
-use axum::http::header::CONTENT_TYPE;
+use axum::http::HeaderMap;
+use axum::http::header::{CONTENT_ENCODING, CONTENT_TYPE, TRANSFER_ENCODING};
 use bytes::Bytes;
 use coppice_client::Client;
 use coppice_proof::{MAX_WITNESS_BYTES, Transactions, Tree};
@@ -35,10 +36,12 @@ pub(super) struct Contents {
 
 /// A request whose stated length is over its limit is refused unread.
 pub(super) async fn read(request: Request, format: Format, client: &Client) -> Outcome<Contents> {
-    let stated = request.headers().get(CONTENT_TYPE).and_then(|it| it.to_str().ok());
-    let boundary = match (stated, multer::parse_boundary(stated.unwrap_or_default())) {
-        (Some("application/octet-stream"), _) => None,
-        (_, Ok(boundary)) => Some(boundary),
+    check_unencoded(request.headers())?;
+    let stated = request.headers().get(CONTENT_TYPE).and_then(|it| it.to_str().ok()).unwrap_or("");
+    let media_type = stated.split_once(';').map_or(stated, |(kind, _)| kind).trim();
+    let boundary = match multer::parse_boundary(stated) {
+        Ok(boundary) => Some(boundary),
+        _ if media_type.eq_ignore_ascii_case("application/octet-stream") => None,
         _ => {
             let advice = "give the Content-Type application/octet-stream, or for a batch with a \
                           plan multipart/form-data";
@@ -62,6 +65,18 @@ pub(super) async fn read(request: Request, format: Format, client: &Client) -> O
     let transactions = block_in_place(|| format.parse(&file))?;
     check_size("the batch", transactions.bytes().len() as u64, limit)?;
     Ok(Contents { transactions, plan })
+}
+
+/// Any bytes can be transactions, so compressed ones would be proved and paid for as they are.
+fn check_unencoded(headers: &HeaderMap) -> Outcome {
+    let mut transfers = headers.get_all(TRANSFER_ENCODING).iter();
+    if headers.contains_key(CONTENT_ENCODING)
+        || transfers.any(|it| !it.as_bytes().eq_ignore_ascii_case(b"chunked"))
+    {
+        let advice = "send the batch uncompressed, with no Content-Encoding";
+        return Err(Failure::bad_input("bad_content_type", advice));
+    }
+    Ok(())
 }
 
 fn check_size(what: &str, size: u64, limit: u64) -> Outcome {
@@ -92,6 +107,7 @@ async fn form(body: Body, boundary: String, limit: u64) -> Outcome<(Bytes, Optio
     let mut form = Multipart::with_constraints(body.into_data_stream(), boundary, limits);
     let mut parts = BTreeMap::new();
     while let Some(part) = form.next_field().await.map_err(bad_form)? {
+        check_unencoded(part.headers())?;
         let name = part.name().unwrap_or_default().to_owned();
         let is_repeat = parts.insert(name, part.bytes().await.map_err(bad_form)?).is_some();
         if is_repeat || parts.len() > MOST_PARTS {
