@@ -189,13 +189,14 @@ impl Market {
         let terms = rollup.registration.for_scheduler(&rollup.next_terms());
         let deadline = seal_time(signed.request.sealed_at, time) + terms.window;
         let needs = needs_of(&profile, tree, query.witness_bytes > 0);
+        let tariff = self.tariff(profile.system);
         let duration = self.scheduler.quote(
             batch,
             terms,
-            timed_work(rules, self.tariff(profile.system), tree, needs, work),
+            timed_work(rules, tariff, tree, needs, work),
             deadline,
         );
-        let duration = duration.filter(|_| !self.is_behind_a_stuck_batch(batch));
+        let duration = duration.filter(|_| !self.is_behind_a_stuck_batch(batch, tariff));
         Ok(Quote {
             batch,
             time,

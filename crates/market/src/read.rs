@@ -188,18 +188,24 @@ impl Market {
     /// A batch's progress. Once it has been closed, only history knows it.
     pub fn batch(&self, id: BatchId) -> Option<BatchView> {
         let batch = self.rollups.find_batch(id)?;
-        let is_moving = batch.record.is_open() && !self.is_behind_a_stuck_batch(id);
+        let is_moving = batch.record.is_open() && !self.is_behind_a_stuck_batch(id, batch.tariff);
         let time_left = is_moving.then(|| self.scheduler.time_to_final(id)).flatten();
         Some(BatchView { levels: batch.progress(), ..self.outline(batch, time_left) })
     }
 
-    /// Whether an open batch before this one is failing, or is of a proof system that is suspended.
-    pub(crate) fn is_behind_a_stuck_batch(&self, id: BatchId) -> bool {
+    /// Whether an open batch before this one is failing, is of a proof system that is suspended, or
+    /// pays less than this one's `tariff` and finds no prover.
+    pub(crate) fn is_behind_a_stuck_batch(&self, id: BatchId, tariff: Tariff) -> bool {
         let earlier = self.rollups.get(id.rollup).batches.range(..id.sequence);
         let mut open = earlier.map(|(_, batch)| batch).filter(|it| it.record.is_open());
-        open.any(|it| {
-            it.record.failing.is_some() || self.governance.is_suspended(it.profile.system)
-        })
+        let price = |batch: &Batch| batch.tariff.declared_price();
+        let is_unproved = |batch: &Batch| !batch.is_proved(batch.tree().root());
+        let cheaper =
+            open.clone().filter(|it| price(it) < tariff.declared_price() && is_unproved(it));
+        cheaper.min_by_key(|it| price(it)).is_some_and(|it| self.lacks_provers(it.id()))
+            || open.any(|it| {
+                it.record.failing.is_some() || self.governance.is_suspended(it.profile.system)
+            })
     }
 
     /// Whether a batch is open, and no machine in service would take its jobs.

@@ -99,8 +99,11 @@ impl Market {
             }
             Standing::Ready => {
                 let in_system = |system| self.in_system(prover, index, system, demand);
-                let best = machine.systems().map(in_system).max_by_key(|(outlook, _)| *outlook);
-                best.unwrap_or_else(no_systems)
+                // Of equal outlooks, that in a system with open batches says more.
+                let explained =
+                    machine.systems().map(|it| (in_system(it), demand.contains_key(&it)));
+                let best = explained.max_by_key(|((outlook, _), is_wanted)| (*outlook, *is_wanted));
+                best.map_or_else(no_systems, |(explained, _)| explained)
             }
         }
     }
@@ -130,7 +133,13 @@ impl Market {
         match wanted.map(|(lacking, _)| lacking).min() {
             Some(Capabilities::NONE) => barred(),
             Some(lacking) => incapable(lacking),
-            None => declined(),
+            None => {
+                let floor = machine.conditions.min_price;
+                let cheap = open.iter().find(|((_, price), _)| *price < floor);
+                cheap.map_or_else(refused, |(&(_, price), batches)| {
+                    underpaid(batches[0], price, floor)
+                })
+            }
         }
     }
 
@@ -218,10 +227,17 @@ fn no_demand() -> Explained {
     (Outlook::NoDemand, "It is ready, but no open batch uses a proof system that it runs.".into())
 }
 
-fn declined() -> Explained {
-    let text = "It is ready, but the next batches are of rollups that it refuses, or pay less than its \
-                floor. Its record is not harmed.";
+fn refused() -> Explained {
+    let text = "It is ready, but the next batches are of rollups that it refuses. Its record is not harmed.";
     (Outlook::NoDemand, text.into())
+}
+
+fn underpaid(batch: BatchId, price: Amount, floor: Amount) -> Explained {
+    let text = format!(
+        "It is ready, but {batch} was accepted at a price of {price}, and it takes nothing below \
+         {floor}. Its record is not harmed. Lower `--min-price` to get that work."
+    );
+    (Outlook::NoDemand, text)
 }
 
 fn barred() -> Explained {

@@ -64,6 +64,31 @@ fn a_machine_gets_no_offer_below_its_floor_and_works_by_itself_once_the_price_is
 }
 
 #[test]
+fn a_batch_under_every_floor_is_named_and_leaves_later_ones_without_an_estimate() {
+    let mut world = World::new(Policy::Race, 0);
+    world.order(ADA, Instruction::Stake(STAKE)).unwrap();
+    let conditions = Conditions { min_price: Amount(2_000), ..Conditions::default() };
+    let said =
+        Announcement { conditions, ..Announcement::new(1, 4, vec![system(), other_system()]) };
+    world.apply(Command::Announce(signed(ADA, said))).unwrap();
+    world.submit(kestrel(0)).unwrap();
+    world.amend(&[set("price", 2_000)]);
+    let explanation = world.market.prover_report(ADA).explanation;
+    assert!(explanation.contains("kestrel/0 was accepted at a price of 1000"), "{explanation}");
+
+    world.submit(kestrel(1)).unwrap();
+    let have_estimates = |market: &Market| {
+        let (leaf_work, merge_work) = (Some(Work(1_000)), Some(Work(1_000)));
+        let query = QuoteQuery { leaf_work, merge_work, ..QuoteQuery::new(kestrel(0).rollup, 100) };
+        let quote = market.quote(&query).unwrap();
+        [market.batch(kestrel(1)).unwrap().estimate, quote.estimate].map(|it| it.is_some())
+    };
+    assert_eq!(have_estimates(&world.market), [false; 2]);
+    world.join_on(address(9), 0, &[]).unwrap();
+    assert_eq!(have_estimates(&world.market), [true; 2]);
+}
+
+#[test]
 fn after_the_price_falls_below_its_floor_a_machine_finishes_the_batches_at_the_old_price() {
     let mut world = World::new(Policy::Race, 1);
     world.submit(kestrel(0)).unwrap();

@@ -120,7 +120,7 @@ pub(super) fn outlook(view: &BatchView) -> String {
                 view.awaiting_witness.len()
             )
         }
-        (None, None) => "waiting for provers, or for an earlier batch".into(),
+        (None, None) => "waiting for provers that take its price, or for an earlier batch".into(),
     };
     let stand = failure(&view.record).unwrap_or(stand) + &objection(view.objection.as_ref());
     match (late, finality) {
@@ -212,7 +212,7 @@ mod tests {
     #[test]
     fn an_open_batch_says_what_it_waits_for_and_whether_it_is_at_risk() {
         let says = |proved, estimate| outlook(&open_batch(proved, estimate));
-        assert!(says(0, None).starts_with("waiting for provers"));
+        assert!(says(0, None).starts_with("waiting for provers that take its price"));
         assert!(says(1, None).starts_with("proved, and waiting for an earlier batch"));
         assert!(says(1, Some(1_000)).starts_with("proved, and waiting for an earlier batch"));
         assert!(!says(0, Some(60_000)).contains("AT RISK"));

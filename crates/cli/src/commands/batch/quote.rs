@@ -16,7 +16,7 @@ use crate::time::{date, length};
 const ESTIMATE_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// The reasons for which a batch has no estimate.
-const UNSERVED: &str = "no prover is available at the network's price, or an earlier batch is stuck. \
+const UNSERVED: &str = "no prover is available at the network's price, or an earlier batch is stuck, perhaps at a lower price. \
     Provers in service may have higher floors (`coppice rules show` has the price), refuse the rollup, or lack its proof system";
 
 /// A submission that will not be sent.
