@@ -177,6 +177,7 @@ The outside cases that they name were scripts for real processes. Commit `388aef
 ## Crashes, hangs, and resources that anybody could use up
 
 - [A worker dials itself while a blob is lost](worker-dials-itself.md)
+- [A sole coordinator turned readers away during a short stall](sole-coordinator-gives-up.md)
 - [Repair waited 30 s for a lost piece, after its path had healed](lost-piece-outlasts-the-heal.md)
 - [A container's first process lost a SIGTERM, and left zombies](first-process.md)
 - [A card with its two ports swapped stopped a node, or the network](swapped-ports.md)

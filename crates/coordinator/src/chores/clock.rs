@@ -72,7 +72,9 @@ impl Timekeeper {
                 ticks.reset_after((self.reading_interval + delay).into());
             }
             let mut committed = pin!(self.commit_reading(&mut clock, booted));
-            if time::timeout(patience.limit(), &mut committed).await.is_err() {
+            // A sole coordinator cannot be cut off, and its clients have nowhere else to go.
+            let limit = if self.is_alone() { MOST_PATIENCE } else { patience.limit() };
+            if time::timeout(limit, &mut committed).await.is_err() {
                 self.replica.set_in_service(false);
                 committed.await;
             }
@@ -95,6 +97,10 @@ impl Timekeeper {
                 ticks.reset_after(pause.into());
             }
         }
+    }
+
+    fn is_alone(&self) -> bool {
+        self.replica.market().membership().quorum().is_met(|member| member == self.replica.own)
     }
 
     async fn commit_reading(&self, clock: &mut MonotonicClock, booted: Instant) {

@@ -11,7 +11,7 @@ use futures::channel::mpsc;
 use futures::{StreamExt, join};
 use tokio::time::{Instant, sleep};
 
-use crate::stage::{Stage, member, proof_for, transactions};
+use crate::stage::{Stage, first_batch, member, proof_for, transactions};
 use crate::vetting::has_won;
 
 /// Four proofs share a sync of half a second, so the disk stores eight a second.
@@ -63,4 +63,17 @@ async fn with_three_times_the_provers_goodput_stays_near_the_disk_s_and_queues_s
     println!("{full:?} at the capacity, and {overloaded:?} at three times that");
     assert!(full.0.min(overloaded.0) >= 0.8 * 8.0);
     assert!(overloaded.1 < Duration::from_secs(3));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_sole_coordinator_holds_its_readers_through_a_stall_of_its_disk() {
+    let stage = Stage::new(1, 0, |_| ()).await;
+    stage.submit(&stage.operator, transactions().bytes().clone()).await.unwrap();
+    stage.log_disks[0].set_sync_time(Duration::from_secs(4));
+    sleep(Duration::from_secs(1)).await;
+    stage.log_disks[0].set_sync_time(Duration::from_millis(1));
+    for _ in 0..50 {
+        stage.nodes[0].reads.batch(first_batch()).await.unwrap();
+        sleep(Duration::from_millis(100)).await;
+    }
 }
