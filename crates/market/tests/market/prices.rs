@@ -170,7 +170,7 @@ fn posting(world: &mut World) {
 #[test]
 fn the_price_meets_the_floor_of_most_of_the_stake_and_a_batch_keeps_its_own() {
     let mut world = World::new(Policy::Race, 0);
-    world.join_on(ADA, 1_300, &[]).unwrap();
+    (0..2).for_each(|_| _ = world.join_on(ADA, 1_300, &[]).unwrap());
     let before = quote(&world);
     posting(&mut world);
     let raised = quote(&world);
@@ -180,9 +180,14 @@ fn the_price_meets_the_floor_of_most_of_the_stake_and_a_batch_keeps_its_own() {
     assert_eq!(refused(world.submit_within(kestrel(0), old_cap)), RefusalCode::FeeTooHigh);
 
     world.announce(ADA, 0).unwrap();
+    posting(&mut world);
+    assert_eq!(quote(&world).price, Amount(1_300), "the floor stands while no prover is there");
     world.submit_within(kestrel(0), before.highest_fee).unwrap();
+    // He has half of her stake, and leaves the batch to her.
+    world.join_on(BEN, 0, &[kestrel(0).rollup]).unwrap();
     posting(&mut world);
     assert_eq!(quote(&world).price, Amount(1_000), "a stopped machine's floor does not count");
+    world.announce(BEN, 0).unwrap();
     world.join_on(ADA, 1_300, &[]).unwrap();
     world.prove_everything(ADA);
     assert_eq!(world.market.prover(ADA).unwrap().tally.rewards, raised.least_cost);
