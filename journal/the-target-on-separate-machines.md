@@ -3,7 +3,9 @@
 **The question.** [The first run](where-the-time-goes.md) missed: coordinators throttled offers, spans fell apart, and no block was on time. Witnesses, the scheduler and the governor have changed since.
 One machine cannot move the 2 GB a second of `half-the-cost.toml`, and the simulator has no cores or disks. Do 140 cores now carry the whole load through an outage of ten minutes, and is a node with an empty disk whole in five minutes afterwards?
 
-**The answer.** No. No promise broke and nothing was refused, but 529 of 7,783 batches were late. Cores are no longer what gives out: the workers used 3 of their 8. The slowest worker sets the pace of all.
+**The answer,** after [four runs](#the-fourth-run): they carry the load, but half of the 10 s blocks are late. The first run has its own entry, and this one begins with the second.
+
+**The second run.** No promise broke and nothing was refused, but 529 of 7,783 batches were late. Cores are no longer what gives out: the workers used 3 of their 8. The slowest worker sets the pace of all.
 
 ## Method
 
@@ -99,3 +101,41 @@ From 240 s `giant` was refused for lack of space: an unproved leaf reserves 1.5 
 ## The fourth run
 
 **The question.** Both causes have a fix, and neither fix could be tried at this load on one machine. Does the same cluster now get through the outage?
+
+**The answer.** It carries the load, but misses the target. One run of `c8102753`, with no promise broken. The hosts took less than in the earlier runs, mostly under 1 of a worker's 8 cores, so not all of the gain is ours.
+
+| | the second run | this run | target |
+|---|--:|--:|--:|
+| All batches on time | 93% | 98.0% | 99.9% |
+| Blocks with a window of 10 s: on time; median | 11 to 13%; 16 to 18 s | 43 to 59%; 9.6 to 10.4 s | 99% |
+| `giant`: on time; median | 17%; 585 s | 90%; 52 s | 99% |
+| The other 200 rollups, on time | | all | 99% |
+| Proofs for a batch | 57 | 18.9 | |
+| Bytes for a leaf | 8.2 MB | 5.66 MB | 5.5 MB |
+| Extra work | 2.3% | 3.2% | 6% |
+| The longest pause of writes | 1.4 s | 1.1 s | |
+| The node with empty disks was whole after | 3 min 34 s | 3 min 50 s | 5 min, and no batch late |
+
+| seconds | 179, calm | 360 | 500 | 650, the surge's end | 760 | 840, after the return |
+|---|--:|--:|--:|--:|--:|--:|
+| Jobs waiting | 0 | 900 | 200 to 1,300 | 5,800 | 5,500 | 0 |
+| Batches marked late so far | 5 | 25 | 36 | 60 | 81 | 118 |
+| A worker's disk, GB | 8 to 10 | 16 | 14 | 17 to 23 | 17 to 18 | |
+| A coordinator's memory, MB | 620 to 680 | 830 | 800 | 850 to 910 | 850 | |
+
+### Where the time goes now
+
+| seconds since the seal | half | 90% | last |
+|---|--:|--:|--:|
+| Batch accepted | 1.3 | 1.6 | 53 |
+| Leaves offered, half of which are `giant`'s | 12 | 63 | 91 |
+| Batch final | 16 | 32 | 116 |
+
+| provers' slots, over the whole run | computing | waiting inside a span | fetching | delivering | lost leases | no lease |
+|---|--:|--:|--:|--:|--:|--:|
+| | 40% | 9% | 1% | 8% | 4% | 38% |
+
+A block's mean critical path was 5.5 s of proving, 2.9 s of the log's round trips and 1.7 s of waiting, for one of the three streams. In the outage a surviving worker used 4.5 of its 8 cores, and a coordinator 2.6 of 4.
+
+**What is left.** The outage's 3,340 slots are the limit now, and not the 140 cores. There are 170 to 210 offers a second in the outage against 55 when calm, so spans are still smaller than they should be. We infer that a block then finds too few whole servers.
+The backlog was flat until the surge, and at a higher level after it. `giant` was twice told to wait 30 s for disk space, which the report does not count as refused.
