@@ -164,6 +164,7 @@ Many entries end with the exact rules and rare cases that the manual leaves out.
 - [A backlog broke spans up, and that kept the backlog](backlogs-keep-spans.md)
 - [The figures of release 0.1.0, and what a hundred times the load would need](figures-of-0.1.md)
 - [The smaller figures of release 0.4.0](figures-of-0.4.md)
+- [Release 0.4.0, in turn with 0.3.0 and 0.1.0](releases-in-turn.md)
 - [A check from outside](outside-check.md)
 - [A newcomer's test of release 0.4](newcomer-0.4.md)
 - [The smaller changes of each release](smaller-changes.md)
