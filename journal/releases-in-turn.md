@@ -15,7 +15,7 @@ coppice bench --seconds 10 --slots 8 --no-disk --proof-bytes 1300000 --json
 ```
 
 The older releases lack `--slots`, `--no-spans` and `--no-disk`. Their 600 provers have two slots each and take single jobs, so their one run with tiny proofs stands against both of today's. They report only jobs, of which 256 in 511 are leaves.
-Every command exited with 0, so every final proof was valid, and no drill broke a promise.
+Every final proof was valid, and no drill broke a promise. Every command exited with 0, except for four of release 0.1.0.
 
 ## Against 0.3.0
 
@@ -41,6 +41,30 @@ Every command exited with 0, so every final proof was valid, and no drill broke 
 **Single jobs still miss their floor of 0.97 times.** The medians give 0.84, and the three pairs 0.86, 0.95 and 0.72. [About half of the loss is the load's](single-jobs-cost.md).
 
 The gain with spans is in how few proofs are stored: 1,048 to 1,385 a second with tiny proofs, 589 to 624 at 250 kB and 157 to 171 at 1.3 MB. Release 0.3.0 stored one for each job, which is more at every size.
+
+## Against 0.1.0
+
+`5f755797` and `27555c33`, on another such machine. The cores waited for the host for 357, 143 and 11 s in 0.1.0's rounds, and for 121, 45 and 14 s in today's. Both played today's `one-block.toml`, with `--duration 24s`.
+
+| | release | jobs/s | leaves/s | p99 acknowledgement, ms | coordinators' µs a job |
+|---|---|---|---|---|---|
+| Tiny | 0.1.0 | 5,681, 6,087, 7,178 | 2,846, 3,049, 3,596 | 296, 205, 171 | 2,923, 2,996, 2,714 |
+| | 0.4.0 | 36,843, 38,256, 42,303 | 18,456, 19,168, 21,190 | 244, 181, 168 | 385, 381, 348 |
+| | 0.4.0, single jobs | 4,754, 5,899, 5,978 | 2,357, 2,982, 2,981 | 366, 223, 217 | 3,304, 2,903, 2,884 |
+| 250 kB | 0.1.0 | 441, 392, 427 | 221, 196, 214 | 3,404, 2,736, 3,186 | 19,576, 18,950, 15,981 |
+| | 0.4.0 | 18,105, 17,990, 19,132 | 9,069, 9,003, 9,584 | 464, 493, 436 | 557, 548, 520 |
+| 1.3 MB | 0.1.0 | 16, 20, 16 | 8, 10, 8 | 11,274, 11,991, 11,273 | 1,042,222, 665,736, 760,870 |
+| | 0.4.0 | 4,924, 4,742, 4,897 | 2,466, 2,382, 2,458 | 656, 731, 952 | 1,532, 1,573, 1,443 |
+
+| `one-block.toml`, 3 blocks a run | median, s | slowest, s |
+|---|---|---|
+| 0.1.0 | 14.343, 14.331, 14.007 | 14.691, 14.750, 14.037 |
+| 0.4.0 | 3.276, 3.259, 3.246 | 3.296, 3.263, 3.249 |
+
+- **Single jobs are no faster than in 0.1.0, and probably slower.** The medians give 0.98, but the pairs give 0.83, 0.98 and 0.83, and the last was the quietest. The target is 1.3.
+- **The ratios with long proofs are rough.** At 1.3 MB, 0.1.0's acknowledgements take about as long as the measure, so its rate is that of an overload. At 250 kB it did 685 to 947 jobs/s [on another host](data-plane-speed.md#at-the-release), and against the best of those the ratio is 19, not 42.
+- 0.1.0's three drills exited with 1, because every block missed its window of 10 s. Its last run at 1.3 MB met our limit of 110 s, but printed its figures.
+- Single jobs with long proofs were not timed.
 
 ## Beside Aztec's broker
 

@@ -73,4 +73,4 @@ These have no test:
 - Windows of 10 s across continents need coordinators with idle cores. With four drills on one machine, `real-time.toml` had 6 to 10% of its worst rollup's batches late. Alone it had none, with 0.6 s to spare. This has no test.
 - On hosts without BBR, a block across continents takes twice as long as with it: [see the figures](../../docs/benchmarks.md#one-block). This has no test.
 - On one machine of 32 cores, `real-bytes.toml` has every batch on time, but a stretch of 2.06, where 2 is expected. This has no test.
-- Tiny proofs are about as fast as in release 0.1.0, where 1.3 times is the target. [Other targets are missed too](../../docs/benchmarks.md#what-is-missed). These have no test.
+- Single jobs with tiny proofs are about as fast as in release 0.1.0, where 1.3 times is the target. [Other targets are missed too](../../docs/benchmarks.md#what-is-missed). These have no test.
