@@ -139,7 +139,7 @@ Many entries end with the exact rules and rare cases that the manual leaves out.
 - [Upgrades are tested with each release's real program](upgrade-test.md)
 - [A release knows one predecessor, and clients state their release](one-predecessor.md)
 - [One check for each commit, and one for each release](two-checks.md)
-- [The first run of the release's check](release-check.md)
+- [The first runs of the release's check](release-check.md)
 - [The checker folds a history into stories, and forgets the settled ones](history-checker.md) · `3d926a3`
 - [The simulator runs the real market and models the rest](simulator.md) · `4549c26`
 - [Drills break real processes from user space](drills.md) · `58ff85a`

@@ -496,6 +496,7 @@ The outside cases that they name were scripts for real processes. Commit `388aef
 - [A staller was excused, and the simulation saw no ground](staller-excused-after-a-rollback.md)
 - [The simulation took a refused read for a second ledger](refused-read-taken-for-a-fork.md)
 - [The simulation missed a jam that lasted less than a glance](jam-between-glances.md)
+- [The check's seeds miss a planted bug that names them](planted-bugs-that-seeds-miss.md)
 - [The case `lost_change` failed when one founder had not joined the fork](founder-missed-the-fork.md)
 - [Tests could hang with no limit, or fail for starting too early](tests-hang-or-race.md)
 - [The check could fail on a newer Rust](unpinned-toolchain.md)

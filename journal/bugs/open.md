@@ -74,3 +74,7 @@ These have no test:
 - On hosts without BBR, a block across continents takes twice as long as with it: [see the figures](../../docs/benchmarks.md#one-block). This has no test.
 - On one machine of 32 cores, `real-bytes.toml` has every batch on time, but a stretch of 2.06, where 2 is expected. This has no test.
 - Single jobs with tiny proofs are about as fast as in release 0.1.0, where 1.3 times is the target. [Other targets are missed too](../../docs/benchmarks.md#what-is-missed). These have no test.
+
+## Tests
+
+- The planted bug `silence-is-consent` [survives the 40 seeds from 30000000](planted-bugs-that-seeds-miss.md), and six other trials were not run to their end.
