@@ -70,6 +70,8 @@ and let a delay on the links slow the uploads of loose batches before any offer.
 
 ## A quarter of it on one machine
 
+A [later run](#the-quarter-whole) went to its end.
+
 `drills/quarter-target.toml --seed 2`, at the same commit, on 20 cores beside builds that kept the load between 90 and 230. The file's own seed [loses 45% of the slots](whole-servers.md), and is late in the simulator too.
 **We stopped it after 18 of its 40 minutes, with no report,** since the disk was nearly full. So nothing says how many batches were on time, and its promises were not checked.
 
@@ -139,3 +141,16 @@ A block's mean critical path was 5.5 s of proving, 2.9 s of the log's round trip
 
 **What is left.** The outage's 3,340 slots are the limit now, and not the 140 cores. There are 170 to 210 offers a second in the outage against 55 when calm, so spans are still smaller than they should be. We infer that a block then finds too few whole servers.
 The backlog was flat until the surge, and at a higher level after it. `giant` was twice told to wait 30 s for disk space, which the report does not count as refused.
+
+### The quarter, whole
+
+`drills/quarter-target.toml --seed 2` at `c8102753`, for all 40 minutes, with the outage of 30. It had 16 cores at a high priority, of which it used about 8, beside a load of 100 to 240. Its data was in memory, up to 38 GB, so no sync cost anything.
+The file's own seed was not run. No promise broke, and nothing was refused.
+
+| one run each | the drill | the simulator | target |
+|---|--:|--:|--:|
+| All 5,225 batches on time | 99.92% | 99.98% | 99.9% |
+| The blocks, which are the worst rollup | **98.0%:** 4 of 198 late | 99.5% | 99% |
+| The median of all; of a block; of `giant`, s | 13.9; 7.5; 23.8 | 13.0; 7.7; 22.1 | within 15% |
+| The p99 of all, s | 37.9 | 27.0 | within 15% |
+| Bytes for a leaf | 5.02 MB | 4.84 MB | 5.5 MB |
