@@ -328,3 +328,14 @@ Of the 40 in seed 2013, the new exception for missing inputs at first hid twelve
 **Seed 4001 is open.** A prover sent its valid proof 12 s before its expiry, during a storm with one wiped disk, and no node answered until the lease had expired. The lease was excused 211 s later, and so outlasted the rest.
 By its times that is [a proof in doubt](bugs/withheld-proof-in-doubt.md), which is a stated limit; the nodes' arrivals were not read. The judge was left as it is, so a seed can fail that way.
 `P17` has the flaw that `P42` had, since nothing bounds a newcomer's wait. It has held in every run of 420 s.
+
+## Six new seeds on the release's code
+
+`090cd014`, as `cargo install` built it, three seeds at a time beside a load of about 200. **Three of the six failed,** and no check was changed for them. No stake was wrongly taken, and nobody was paid twice.
+
+| seed | result | cause, from the record |
+|---|---|---|
+| 584644 (spans and a bridge), 584646, 584648 | passed | |
+| 584645 | `P44`, for one lease of 7,875 | As in seed 4001. A valid proof came 2 s before its expiry, during a storm and a change of members. Twelve tries got no answer, and the lease was excused 293 s later |
+| 584647 | `P14`, for one job | The judge counted 19 live leases. One had been given back 0.1 s before the last was claimed, and only its bond was waiting. So the judge is wrong |
+| 584647, 584649 | `P182` and `P186` | The accounts that send the claims had no ether, in 584647 from their first claim on. We infer that a reorg undid `anvil_setBalance`, which is no transaction. So these runs did not show that every cash-out is paid |
