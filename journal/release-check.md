@@ -70,3 +70,14 @@ Of 2,579 names, 69 were gone: 26 renamed, and the rest replaced or deleted with 
 One promise has no successor: coordinators no longer pass `anchor.overruled` on, which [is listed](bugs/open.md).
 
 The extra time for a claim that states none looked like a branch for daemons of 0.1. It stays, since the API of 0.3.0 promises it.
+
+## A thousand seeds of the bridge
+
+1,020 seeds from 300600000, on the release's code. **Six failed, and none has been traced.** No seed found the bridge unable to pay what it owes.
+
+| seeds | broke | |
+|---|---|---|
+| 300600309 | `progress` | A node was out of service 30 s after the heal |
+| 300600485 | `progress` | A node lacked one blob of an open batch 30 s after the heal |
+| 300600440, 300600808, 300600862 | `the_guilty_are_slashed` | A stalled lease cost no stake |
+| 300600916 | `the_guilty_are_slashed` | A stalled lease was still open 11 s after its time to make good |
