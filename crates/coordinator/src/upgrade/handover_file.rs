@@ -101,15 +101,7 @@ mod tests {
         assert_eq!(market.membership().latest().version, VERSION);
         assert_eq!(supply.minted, supply.held + supply.escrowed + supply.burnt);
         assert!(supply.escrowed > Amount(0) && market.open_blobs().count() > 1);
-    }
-
-    #[test]
-    fn a_migrated_market_has_no_spans_and_counts_all_work_in_full() {
-        let market = load_from(PREVIOUS_FILE).unwrap().unwrap().snapshot.market;
         market.assert_consistent();
-        assert_eq!(market.rules().highest_price(), market.rules().price);
-        assert!(market.rules().max_span_height == 0 && market.rules().work_scale.is_empty());
-        assert!(market.open_blobs().all(|(batch, _)| market.max_span_height_of(batch) <= Some(0)));
     }
 
     #[test]

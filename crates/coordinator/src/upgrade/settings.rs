@@ -18,12 +18,13 @@ use super::PREVIOUS;
 use crate::Config;
 
 /// Every key of the previous release's config file. A table that has no dotted key here is kept whole.
-const KNOWN_KEYS: [&str; 25] = [
+const KNOWN_KEYS: [&str; 26] = [
     "anchor",
     "backends",
     "ballast",
     "clock_offset_file",
     "data_dir",
+    "ethereum",
     "genesis",
     "history_store.credentials",
     "history_store.endpoint",

@@ -51,8 +51,8 @@ impl Market {
         }
     }
 
-    /// Takes in a proof system that an amendment adds, or that a new release has built in.
-    pub fn add_system(&mut self, name: SystemName) {
+    /// Takes in a proof system that an amendment adds, unless the network has it built in.
+    fn add_system(&mut self, name: SystemName) {
         if !self.systems.contains(&name) {
             self.systems.insert(name);
             self.scheduler.add_system(name);
