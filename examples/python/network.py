@@ -19,7 +19,7 @@ from coppice.v1.coordinator_pb2_grpc import CoordinatorStub
 SERVER_NAME = "coordinator.coppice.invalid"
 LOOPBACK = ("127.0.0.1", "::1", "localhost")
 OPTIONS = [
-    ("grpc.primary_user_agent", "coppice/0.4.0"),  # The release whose documents this follows.
+    ("grpc.primary_user_agent", "coppice/0.5.0"),  # The release whose documents this follows.
     ("grpc.max_receive_message_length", 256 << 20),
     ("grpc.max_reconnect_backoff_ms", 1000),
 ]

@@ -3,7 +3,7 @@
 /// The release under test.
 pub(crate) const LATEST: &str = env!("CARGO_PKG_VERSION");
 /// The release whose state it migrates.
-pub(crate) const PREVIOUS: &str = "0.3.0";
+pub(crate) const PREVIOUS: &str = "0.4.0";
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
 pub(crate) enum Case {
@@ -22,12 +22,17 @@ pub(crate) enum Case {
     Moved,
     /// A lease is open, and another in doubt, while nodes are down or have lost their disks
     Doubts,
-    /// An amendment turns spans on, beside a worker, a daemon and an audit of the previous release
+    /// A daemon, a worker, a relay and a watcher of the previous release serve a network with a bridge.
+    /// A cash-out waits, and a span is being made good
+    Bridged,
+    /// An amendment turns spans on in a network that 0.3.0 founded. It needs --every-release
     Spans,
     /// As `rolling`, on a network that 0.1.0 founded. It needs --every-release
     FromFirst,
     /// As `rolling`, on a network that 0.2.0 founded. It needs --every-release
     FromSecond,
+    /// As `rolling`, on a network that 0.3.0 founded. It needs --every-release
+    FromThird,
     /// Under 0.1.0 a rewind is abandoned, and a hot key is revoked. It needs --every-release
     Inherited,
     #[value(skip)]
@@ -40,6 +45,7 @@ impl Case {
         match self {
             Self::FromFirst | Self::Inherited => "0.1.0",
             Self::FromSecond => "0.2.0",
+            Self::FromThird | Self::Spans => "0.3.0",
             _ => PREVIOUS,
         }
     }
@@ -47,8 +53,9 @@ impl Case {
     /// The releases that the nodes run in turn, from the latest program's start until its own switch.
     pub(crate) fn earlier_releases(self) -> &'static [&'static str] {
         match self {
-            Self::FromFirst | Self::Inherited => &["0.1.1", "0.2.1", PREVIOUS],
-            Self::FromSecond => &["0.2.1", PREVIOUS],
+            Self::FromFirst | Self::Inherited => &["0.1.1", "0.2.1", "0.3.0", PREVIOUS],
+            Self::FromSecond => &["0.2.1", "0.3.0", PREVIOUS],
+            Self::FromThird | Self::Spans => &["0.3.0", PREVIOUS],
             _ => &[PREVIOUS],
         }
     }

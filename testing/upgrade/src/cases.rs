@@ -36,14 +36,19 @@ impl Case {
     pub(crate) async fn play(self, trial: &mut Trial<'_>) -> Result<()> {
         match self {
             Self::Rolling => trial.rolling(&LOSSES).await,
-            Self::FromFirst | Self::FromSecond => {
+            Self::FromFirst | Self::FromSecond | Self::FromThird => {
                 trial.rolling(&[&LOSSES[..], &OLDER_LOSSES].concat()).await
             }
             Self::Killed => trial.killed().await,
             Self::Split => trial.split().await,
             Self::Crashed => trial.crashed().await,
             Self::Benchmark => trial.benchmark().await,
-            Self::Doubts | Self::Inherited | Self::Lone | Self::Moved | Self::Spans => {
+            Self::Bridged
+            | Self::Doubts
+            | Self::Inherited
+            | Self::Lone
+            | Self::Moved
+            | Self::Spans => {
                 unreachable!("a network with no load needs no trial")
             }
         }

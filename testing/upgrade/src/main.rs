@@ -4,6 +4,7 @@
 //! on it, and plays one of the [`cases`]. The [`verdict`] rests on what clients saw. Throughout, the
 //! [`old_users`] keep the previous release's programs. `cargo xtask upgrade` builds all the programs.
 
+mod bridged;
 mod case;
 mod cases;
 mod doubts;

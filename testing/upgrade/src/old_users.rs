@@ -1,5 +1,6 @@
 //! Users who stay with the previous release: its command line, prover and Python examples.
 
+use std::env;
 use std::fs::{self, File};
 use std::path::{Path, PathBuf};
 
@@ -75,8 +76,9 @@ impl OldUsers {
 
     /// Has the Python prover in `source` prove a batch for the Python operator, which checks it.
     pub(crate) async fn run_python_examples(&self, source: &Path) -> Result<()> {
-        let (Self { operator, .. }, examples) = (self, source.join("examples/python"));
-        let Some(python) = coppice_testbed::python(&examples.join("requirements.txt")) else {
+        let (Self { operator, .. }, examples) = (self, source.join("examples"));
+        let Some(python) = coppice_testbed::python(&examples.join("python/requirements.txt"))
+        else {
             return Ok(());
         };
         let stubs = "-m grpc_tools.protoc --python_out=. --grpc_python_out=. -I";
@@ -87,13 +89,14 @@ impl OldUsers {
         }
         operator.finish(protoc).await?;
 
+        let modules = env::join_paths([&operator.home, &examples.join("python")])?;
         let script = |name: &str| {
             let mut command = operator.command(&python, "-B")?;
-            command.arg(examples.join(name)).env("PYTHONPATH", &operator.home);
+            command.arg(examples.join(name)).env("PYTHONPATH", &modules);
             anyhow::Ok(command)
         };
-        let _prover = Process::spawn(script("prover.py")?).await?;
-        let mut rollup = script("rollup.py")?;
+        let _prover = Process::spawn(script("python/prover.py")?).await?;
+        let mut rollup = script("tests/python/signing_operator.py")?;
         rollup.arg("osprey").stdin(File::open(operator.home.join("batch.txt"))?);
         let printed = operator.finish(rollup).await?;
         ensure!(printed.starts_with("osprey/0 is proved"), "the Python operator said: {printed}");

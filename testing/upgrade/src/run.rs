@@ -21,7 +21,7 @@ use crate::terminal::wait_for;
 use crate::trial::{Narrator, Trial};
 use crate::trio::{SPEEDUP, Setup};
 use crate::verdict::{self, Past};
-use crate::{Options, doubts, inherited, lone, moved, older, spans};
+use crate::{Options, bridged, doubts, inherited, lone, moved, older, spans};
 
 const PROVERS_PER_PROCESS: usize = 50;
 /// A case that passes without having been staged is played again. One that fails never is.
@@ -53,6 +53,7 @@ async fn play(case: Case, options: &Options, directory: &Path, first_port: u16) 
     match case {
         Case::Lone => lone::play(&setup).await?,
         Case::Moved => moved::play(&setup).await?,
+        Case::Bridged => bridged::play(&setup).await?,
         Case::Spans => spans::play(&setup).await?,
         Case::Doubts => doubts::play(&setup).await?,
         Case::Inherited => inherited::play(&setup).await?,
@@ -77,7 +78,7 @@ async fn play_under_load(setup: &Setup<'_>) -> Result<bool> {
     let mut old_users = OldUsers::begin(founder.clone(), directory, network.urls()).await?;
     let (mut features, mut store, mut pasts) = (None, None, Vec::new());
     // Release 0.1.0 has none of the features.
-    if matches!(case, Case::Rolling | Case::FromSecond) {
+    if matches!(case, Case::Rolling | Case::FromSecond | Case::FromThird) {
         let ports = first_port + network::NODE_PORTS;
         features = Some(Features::begin(founder.clone(), directory, &network, ports).await?);
     }
@@ -162,7 +163,7 @@ fn setting(case: Case) -> (String, toml::Table) {
         toml::toml! { speedup = SPEEDUP lease_allowance = 60_000 offer_lifetime = 10_000 };
     match case {
         Case::Benchmark => (include_str!("../benchmark.toml").into(), toml::Table::new()),
-        Case::Rolling | Case::FromSecond => {
+        Case::Rolling | Case::FromSecond | Case::FromThird => {
             // So an amendment stays pending throughout. Proofs of this size go to workers.
             rules.insert("unbonding_delay".into(), 7_200_000.into());
             (load.replace("[work]\n", "[work]\nproof_bytes = 10_000\n"), rules)

@@ -24,12 +24,14 @@ pub(crate) struct Terminal {
     pub(crate) urls: String,
     /// The value of `COPPICE_BACKEND`.
     pub(crate) backend: Option<String>,
+    /// The value of `COPPICE_ETHEREUM_URL`.
+    pub(crate) ethereum: Option<String>,
 }
 
 impl Terminal {
     pub(crate) fn new(home: PathBuf, urls: String) -> Result<Self> {
         fs::create_dir_all(&home)?;
-        Ok(Self { home, urls, backend: None })
+        Ok(Self { home, urls, backend: None, ethereum: None })
     }
 
     pub(crate) fn command(&self, program: &Path, arguments: &str) -> Result<Command> {
@@ -37,6 +39,7 @@ impl Terminal {
         command.args(arguments.split_whitespace()).current_dir(&self.home).env("HOME", &self.home);
         command.env("COPPICE_RPC_URL", &self.urls).env("COPPICE_PASSWORD", PASSWORD);
         command.envs(self.backend.iter().map(|backend| ("COPPICE_BACKEND", backend)));
+        command.envs(self.ethereum.iter().map(|url| ("COPPICE_ETHEREUM_URL", url)));
         command.env("COPPICE_TIMEOUT", format!("{}s", PATIENCE.as_secs()));
         Ok(command)
     }

@@ -5,6 +5,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
 use coppice_client::{Client, Signer};
+use coppice_lab::live::process::Process;
 use coppice_market::{Amount, Assignment, LeaseTime};
 use coppice_protocol::keystore;
 use futures::future::try_join_all;
@@ -46,11 +47,24 @@ impl Setup<'_> {
         Node::init(&self.founder, self.directory, place, self.ports(place)).await
     }
 
-    /// The terminal of a user who knows these `nodes`, and has their backend.
+    /// The terminal of a user who knows these `nodes`, and has their backend and their Ethereum node.
     pub(crate) fn user(&self, name: &str, nodes: &[Node]) -> Result<Terminal> {
         let urls = Vec::from_iter(nodes.iter().map(|node| node.terminal.urls.clone())).join(",");
-        let backend = nodes[0].terminal.backend.clone();
-        Ok(Terminal { backend, ..Terminal::new(self.directory.join(name), urls)? })
+        let (backend, ethereum) =
+            (nodes[0].terminal.backend.clone(), nodes[0].terminal.ethereum.clone());
+        Ok(Terminal { backend, ethereum, ..Terminal::new(self.directory.join(name), urls)? })
+    }
+
+    /// Gives the first of three `nodes` a worker that runs `program`, and returns that once it is linked.
+    pub(crate) async fn add_worker(&self, nodes: &[Node], program: &Path) -> Result<Process> {
+        let port = self.ports(3).0;
+        let init = format!("worker init oak --host 127.0.0.1 --port {port} --config node.toml");
+        nodes[0].terminal.run(program, &init).await?;
+        let oak = Terminal { home: nodes[0].terminal.home.join("oak"), ..self.user("oak", nodes)? };
+        oak.shell("sed -i 's/^#ballast = true/ballast = false/' worker.toml").await?;
+        let worker = oak.start(program, "worker run --config worker.toml").await?;
+        let is_linked = async || Ok(nodes[0].status().await.filter(|it| !it.workers.is_empty()));
+        wait_for("the worker's link", is_linked).await.map(|_| worker)
     }
 
     /// Founds a network of these `nodes`, with `rules` that differ from the defaults. None is started.
