@@ -23,8 +23,7 @@ pub struct BatchOptions {
     /// The most that it may take from the balance: its escrow and its handling fee together. If it needs
     /// more it is refused with [`FeeTooHigh`](coppice_market::RefusalCode::FeeTooHigh), and pays nothing.
     pub max_fee: Option<coppice_market::Amount>,
-    /// What to call it, such as its range of blocks. It comes back in every [`BatchRecord`]. A network
-    /// of release 0.3.0 refuses a batch with a label as malformed.
+    /// What to call it, such as its range of blocks. It comes back in every [`BatchRecord`].
     pub label: Option<Label>,
 }
 

@@ -1,7 +1,7 @@
 //! Which releases work together: those whose minor numbers differ by at most one.
 //!
 //! A client states its release in the header `user-agent`, and each end of a worker's link in its
-//! heartbeats. A program that states none is taken for 0.3.0, the last release that was silent.
+//! heartbeats. A client that states none, such as a browser or curl, is served.
 
 use semver::Version;
 use tonic::codegen::http::HeaderMap;
@@ -12,16 +12,10 @@ use crate::{ApiError, ErrorCode};
 /// How this program states its release.
 pub const STATEMENT: &str = concat!("coppice/", env!("CARGO_PKG_VERSION"));
 const PRODUCT: &str = "coppice/";
-const UNSTATED: &str = "0.3.0";
 
 /// Refuses a call whose `headers` state a release that does not work with this one.
 pub fn check_caller(headers: &HeaderMap) -> Result<(), ApiError> {
     check(headers.get(USER_AGENT).map_or(&[], |it| it.as_bytes()))
-}
-
-/// Whether a call with this `user_agent` is from a program or the Rust SDK of release 0.3.0.
-pub fn is_previous_sdk(user_agent: &str) -> bool {
-    user_agent.starts_with("tonic/") && !user_agent.contains(PRODUCT)
 }
 
 /// The same as [`check_caller`] for a `statement`, in which other products may be named too.
@@ -31,8 +25,9 @@ pub fn check(statement: &[u8]) -> Result<(), ApiError> {
 
 fn check_beside(own: &str, statement: &str) -> Result<(), ApiError> {
     let stated = statement.split_whitespace().find_map(|it| it.strip_prefix(PRODUCT));
+    let stated = stated.unwrap_or(own);
     let own = Version::parse(own).expect("cargo has checked the package's version");
-    let refusal = match Version::parse(stated.unwrap_or(UNSTATED)) {
+    let refusal = match Version::parse(stated) {
         Ok(other) if other.major == own.major && other.minor.abs_diff(own.minor) <= 1 => {
             return Ok(());
         }
@@ -68,10 +63,10 @@ mod tests {
     }
 
     #[test]
-    fn a_program_that_states_no_release_is_taken_for_the_last_that_was_silent() {
+    fn a_program_that_states_no_release_is_served() {
         for statement in ["", "tonic/0.14.2", "not-coppice/0.9.0"] {
             assert_eq!(check_beside("0.4.0", statement), Ok(()));
-            assert!(check_beside("0.5.0", statement).unwrap_err().message.contains("0.3.0"));
+            assert_eq!(check_beside("0.5.0", statement), Ok(()));
         }
     }
 

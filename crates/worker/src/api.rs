@@ -47,11 +47,6 @@ pub trait Worker: Send + Sync {
 
     /// The latest status that the worker has reported.
     fn status(&self) -> WorkerStatus;
-
-    /// Whether it runs release 0.3.0.
-    fn is_previous_release(&self) -> bool {
-        false
-    }
 }
 
 /// A coordinator, as one of its workers sees it.

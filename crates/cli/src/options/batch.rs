@@ -15,7 +15,6 @@ use crate::failure::{Failure, Outcome};
 use crate::time::parse_moment;
 
 const START_ADVICE: &str = "Give --rewind-to, or to stay on this fork give --start with the state in `coppice rollup show`.";
-const LABEL_ADVICE: &str = "A network of release 0.3.0 takes no labels; leave out --label.";
 
 /// None of these may name a file, since the service takes them from a request.
 #[derive(clap::Args)]
@@ -97,11 +96,7 @@ impl BatchFlags {
 
     /// Adds what these flags have to do with a `refusal`.
     pub(crate) fn advise(&self, refusal: Failure) -> Failure {
-        let refusal = refusal.if_code("start_needed", START_ADVICE);
-        match self.label {
-            Some(_) => refusal.if_code("malformed", LABEL_ADVICE),
-            None => refusal,
-        }
+        refusal.if_code("start_needed", START_ADVICE)
     }
 
     pub(crate) async fn seal_time(&self, client: &Client) -> Outcome<Timestamp> {

@@ -10,7 +10,6 @@ mod declarations;
 mod finality;
 mod follow;
 mod lists;
-pub(crate) mod previous_release;
 mod reads;
 mod relay;
 mod repeats;

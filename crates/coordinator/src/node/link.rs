@@ -1,6 +1,5 @@
 //! A node, as one of its remote workers sees it.
 
-use std::io;
 use std::sync::Arc;
 
 use async_trait::async_trait;
@@ -13,10 +12,8 @@ use coppice_protocol::log::Request;
 use coppice_protocol::{ApiError, Hello, ProofUpload, SignedRequest};
 use coppice_worker::{Answer, Coordinator, LocatedInputs, LocatedPush, Screening, Worker, link};
 use tokio::io::{AsyncRead, AsyncWrite};
-use tokio::sync::Notify;
 
 use super::Node;
-use crate::gateway::previous_release::{self, WORKER_REFUSAL};
 use crate::replica::Push;
 use crate::storage::Attachment;
 
@@ -30,28 +27,14 @@ impl Node {
         name: MachineName,
         stream: impl AsyncRead + AsyncWrite + Unpin,
     ) {
-        let (replica, (mut has_joined, is_previous)) = (&self.core.replica, (false, Notify::new()));
+        let mut has_joined = false;
         let attach = |worker: Arc<dyn Worker>| {
-            if worker.is_previous_release() {
-                previous_release::takes_workers(&replica.market())
-                    .then_some(())
-                    .ok_or(WORKER_REFUSAL)?;
-                is_previous.notify_one();
-            }
             let attachment = self.workers().attach(worker)?;
             tracing::info!(worker = %name, "a worker has joined");
             has_joined = true;
             Ok(Arc::new(Linked { node: self.clone(), attachment }) as _)
         };
-        let must_go = async {
-            is_previous.notified().await;
-            previous_release::until_workers_must_go(replica).await
-        };
-        let reason = tokio::select! {
-            biased;
-            () = must_go => io::Error::other(WORKER_REFUSAL),
-            reason = link::accept(stream, self.core.identity.network, name, attach) => reason,
-        };
+        let reason = link::accept(stream, self.core.identity.network, name, attach).await;
         match has_joined {
             true => tracing::warn!(worker = %name, %reason, "a worker has gone"),
             false => tracing::debug!(worker = %name, %reason, "refused a worker"),

@@ -35,8 +35,8 @@ async fn json_is_refused_to_a_release_that_is_too_old_or_too_new() {
     let cluster = Cluster::start(1).await;
     for (agent, is_served) in [
         ("curl/8", true),
-        ("coppice/0.3.0", true),
-        ("coppice/0.2.1", false),
+        ("coppice/0.4.0", true),
+        ("coppice/0.3.0", false),
         ("coppice/9.0.0", false),
     ] {
         let ask = async || {

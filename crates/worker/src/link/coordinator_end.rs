@@ -43,11 +43,12 @@ pub async fn accept(
             Some(Greeting { network: other, .. }) if other != network => {
                 Err(format!("the coordinator is of network {network}; check the genesis file"))
             }
+            Some(greeting) if !greeting.states_release() => {
+                Err("the worker runs a release before 0.4; upgrade the worker".into())
+            }
             Some(greeting) => {
-                let (caller, is_previous_release) =
-                    (end.caller.clone(), !greeting.states_release());
                 let status = Mutex::new(WorkerStatus { name, ..greeting.status });
-                let worker = Arc::new(RemoteWorker { caller, status, is_previous_release });
+                let worker = Arc::new(RemoteWorker { caller: end.caller.clone(), status });
                 attach(worker.clone()).map(|coordinator| CoordinatorServer { coordinator, worker })
             }
         };
@@ -63,7 +64,6 @@ pub async fn accept(
 struct RemoteWorker {
     caller: Arc<Caller>,
     status: Mutex<WorkerStatus>,
-    is_previous_release: bool,
 }
 
 impl RemoteWorker {
@@ -136,10 +136,6 @@ impl Worker for RemoteWorker {
 
     fn status(&self) -> WorkerStatus {
         self.status.lock().clone()
-    }
-
-    fn is_previous_release(&self) -> bool {
-        self.is_previous_release
     }
 }
 

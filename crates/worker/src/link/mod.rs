@@ -58,8 +58,7 @@ const _: () = assert!(COORDINATOR_TIMEOUT.as_millis() > 2 * WORKER_TIMEOUT.as_mi
 #[derive(Serialize, Deserialize)]
 struct Greeting {
     network: NetworkId,
-    /// A coordinator goes by the name in the certificate. So in place of that, this has [`RELEASE`], unless
-    /// the worker runs release 0.3.0. A coordinator of that release would refuse a field of its own.
+    /// A coordinator goes by the name in the certificate. So in place of that, this has [`RELEASE`].
     status: WorkerStatus,
 }
 
@@ -87,7 +86,6 @@ enum WorkerCall {
     Read(Blob, Range<usize>),
     Sweep(Sweep),
     Introduce(Vec<Source>),
-    /// A worker of 0.3.0 lacks this, and is never linked to a network that leases spans.
     CheckSpan(Blob, Whence, Box<SpanTask>),
 }
 

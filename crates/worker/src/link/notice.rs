@@ -4,8 +4,7 @@ use coppice_market::{Amount, Assignment, LeaseId, LeaseTime, Span};
 use coppice_proof::{Digest, MachineName, Task, Work};
 use serde::{Deserialize, Serialize};
 
-/// The first two variants have the bytes that release 0.3.0 gave an `Option<Assignment>`. No worker
-/// of that release is linked while there are spans.
+/// An `Option<Assignment>`, in the bytes that the workers of release 0.4 read.
 #[derive(Serialize, Deserialize)]
 pub(super) enum LinkedNotice {
     None,

@@ -4,7 +4,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use coppice_market::Blob;
-use coppice_proof::MachineName;
 use coppice_protocol::{LinkedWorker, WorkerPlace};
 use coppice_worker::WorkerStatus;
 use tokio::time::Instant;
@@ -62,12 +61,6 @@ impl Workers {
         *streams += 1;
         let (named, review_at) = (WorkerPlace::default(), Instant::now());
         Referral { workers: self.clone(), number: *streams, named, review_at }
-    }
-
-    /// The remote workers that run release 0.3.0.
-    pub(crate) fn of_previous_release(&self) -> Vec<MachineName> {
-        let previous = self.remote().filter(|(it, _)| it.worker.is_previous_release());
-        previous.map(|(_, status)| status.name).collect()
     }
 
     /// The remote workers, in the order of their names.
