@@ -90,7 +90,7 @@ fn registration() -> Result<Registration> {
     Ok(Registration {
         name: "egret".parse()?,
         profile: StandInSettings { proof_bytes: 10_000, ..settings }
-            .recursive_profile(Depth::new(2)?),
+            .recursive_profile(Depth::new(2).context("too deep")?),
         start: State(Digest::ZERO),
         window: Span::seconds(3_600),
         backlog_limit: 100,
