@@ -172,7 +172,7 @@ impl Scheduler {
         lease @ LeaseId { job: id, .. }: LeaseId,
     ) -> Option<HeldSlots> {
         self.pools.values().find(|pool| !pool.shares.neighbours.is_empty())?;
-        let system = self.system_of(id.batch);
+        let system = self.system_of(id.batch)?;
         let forecast = self.pools[&system].forecast(id.batch.rollup);
         let batch = forecast.rollup.batches.get(&id.batch)?;
         let (at, attempt) = batch.lead_of(lease).filter(|it| it.1.is_live())?;

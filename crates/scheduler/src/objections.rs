@@ -10,9 +10,14 @@ use coppice_proof::{JobId, LeaseTime, RollupName, Span, SystemName};
 use crate::{MachineId, Objector, Scheduler};
 
 impl Scheduler {
+    /// Whose bars a leaf's objections are among. They are its rollup's, and outlast its batch.
+    fn bars_for(&self, JobId { batch, .. }: JobId) -> (SystemName, RollupName) {
+        (self.system_of(batch).unwrap_or_else(|| self.latest_system(batch.rollup)), batch.rollup)
+    }
+
     /// Bars the `objector` from the leaf's batch and those after it, `until` it is tried again.
     pub fn object(&mut self, leaf: JobId, objector: Objector, until: LeaseTime) {
-        let (system, rollup) = (self.system_of(leaf.batch), leaf.batch.rollup);
+        let (system, rollup) = self.bars_for(leaf);
         self.pool(system).rollup_mut(rollup).bars.add(objector, leaf);
         if let Some(batch) = self.pool(system).rollup_mut(rollup).batches.get_mut(&leaf.batch) {
             batch.jobs.get_mut(&leaf.position).into_iter().for_each(|job| job.goes_alone = true);
@@ -23,7 +28,7 @@ impl Scheduler {
 
     /// The leaf is proved. The `prover` that objected is barred from its rollup for at least `suspension`.
     pub fn overrule(&mut self, leaf: JobId, prover: u32, suspension: Span) {
-        let (system, rollup) = (self.system_of(leaf.batch), leaf.batch.rollup);
+        let (system, rollup) = self.bars_for(leaf);
         let own = Objector { prover, index: None }..=Objector { prover, index: Some(u16::MAX) };
         self.lift_bars((system, rollup), own, |it| *it == leaf);
         let pool = self.pool(system);

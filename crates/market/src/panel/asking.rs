@@ -109,7 +109,7 @@ impl Panels {
                         && batch.involves(position, prover, lease.machine)
                 });
                 let terms = || match (id.job(position), holder.id(machine)) {
-                    (job, machine) if overtime == Span::ZERO => Some(scheduler.terms(job, machine)),
+                    (job, machine) if overtime == Span::ZERO => scheduler.terms(job, machine),
                     (job, machine) => scheduler.overtime(job, machine, overtime),
                 };
                 if has_the_job {
