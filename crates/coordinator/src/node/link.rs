@@ -140,9 +140,9 @@ impl Coordinator for Linked {
             if !waits {
                 return Ok(None);
             }
-            let Push { job, inputs, notice, row } = queue.next().await?;
+            let Push { job, inputs, row } = queue.next().await?;
             let inputs = self.node.reads.locate_pushed(inputs, &row).await.ok();
-            Ok(inputs.map(|inputs| LocatedPush { job, inputs, notice }))
+            Ok(inputs.map(|inputs| LocatedPush { job, inputs, notice: row.notice.clone() }))
         };
         self.answer(demand, next).await
     }

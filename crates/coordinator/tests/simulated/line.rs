@@ -39,7 +39,7 @@ impl Door {
         Door(door)
     }
 
-    fn knock(&self) -> io::Result<DuplexStream> {
+    pub(crate) fn knock(&self) -> io::Result<DuplexStream> {
         let (near, far) = duplex(PACKET_BYTES);
         self.0.unbounded_send(far).map(|()| near).map_err(io::Error::other)
     }

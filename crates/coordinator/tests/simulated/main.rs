@@ -81,6 +81,7 @@ mod terms;
 mod ticks;
 mod uneven_workers;
 mod unread_answers;
+mod unread_work;
 mod vetting;
 mod worker_host;
 mod worker_space;
