@@ -19,7 +19,7 @@ program still forked it in seven ways (`testing/outside/cases/old_eras.py`, `mas
 | No network shrinks below three, and a new one of one or two never grows | one or two restored machines as a majority | Whoever may want three must found three. They can share a machine at first |
 | A sole member moves only with a new key | its old machine serving again | Its clients' URLs change, as they did anyway |
 
-A new network of one or two gains something: it needs no person after a quick reboot, since no later era can outnumber it.
+We thought that a new network of one or two could then do without a person after a quick reboot, since no later era can outnumber it. [That was wrong](bugs/replaced-sole-member-serves.md).
 
 **Deleted:** the mover's call to its old place and its guess at which side was later, the question whether all members are copies, and the revocations of seals on tmpfs.
 Seals, growth limits and forewarnings stay: they are all that guards images of disks within the hour.
@@ -65,7 +65,7 @@ A node in doubt neither serves nor executes an earlier release until it has an *
 - Half of the members run Raft, or have their watermarks and no doubt. They include one of every majority.
 - Its operator runs [`coppice coordinator resume`](../docs/runbook.md#a-node-waits-for-its-operator). That lasts for an hour, or until the node serves. `genesis found`, a rollback and `coppice dev` give it too.
 
-A node with no watermark also doubts its disk if its stamp is broken and the network may have grown. That is so in an era of one or two that an earlier release founded, and if a member has a [forewarning](../docs/recovery.md#changes-that-are-refused) one of whose newcomers does not answer.
+A node with no watermark also doubts its disk if its stamp is broken and the network may have grown. That is so in every era of one or two, and if a member has a [forewarning](../docs/recovery.md#changes-that-are-refused) one of whose newcomers does not answer.
 A node stamps its anchor while it serves, and breaks the stamp before it endorses a change. A reboot, a copy or a new mounting breaks it too. Only ext4 and XFS show a mounting, so elsewhere a stamp counts as broken.
 
 Suppose that a network grows from one member to five, and an image of the first is then restored. It would be a majority of its old era, though it is only one failure of five, and such images start by themselves [for an hour](../docs/recovery.md#assurances).

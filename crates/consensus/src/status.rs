@@ -69,7 +69,7 @@ pub enum Doubt {
     Copy,
     #[display("its disk is older than one that it has served on")]
     Backup,
-    #[display("it has rebooted, and its network of one or two may have grown")]
+    #[display("it has rebooted, and its network of one or two may have other members by now")]
     SmallEra,
     #[display("its network was about to grow, and a newcomer does not answer")]
     Growth,

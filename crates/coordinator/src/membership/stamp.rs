@@ -1,8 +1,8 @@
 //! The *stamp* says that the saved anchor is no backup's.
 //!
-//! Restored images of disks are, byte for byte, those of a network that has rebooted and never grown. For an hour,
-//! until they [expire](super::expiry), only the stamp tells them apart. An era that may have become a minority
-//! by then needs it. (Most eras are [kept from becoming one](coppice_market::Shapes).)
+//! Restored images of disks are, byte for byte, those of a network that has rebooted and never changed. For an hour,
+//! until they [expire](super::expiry), only the stamp tells them apart. An era of one or two needs it, since it may have
+//! grown or been replaced by then. (Larger eras are [kept from becoming a minority](coppice_market::Shapes).)
 //!
 //! A node stamps its own anchor while it serves, and that uses up its operator's word. A member
 //! breaks its stamp before it endorses a change. So **the holder of a stamped anchor has endorsed no

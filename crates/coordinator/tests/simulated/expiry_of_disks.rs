@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use coppice_coordinator::NodeError;
 use coppice_coordinator::machine::{MemoryAnchors, Stamp, WallClock};
+use coppice_market::Membership;
 use futures::FutureExt;
 use tokio::time::{advance, sleep};
 
@@ -40,12 +41,16 @@ impl Stage {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_network_that_was_off_for_under_an_hour_starts_by_itself_whatever_its_size() {
+async fn a_network_that_was_off_for_under_an_hour_starts_by_itself_unless_it_is_small_and_rebooted()
+{
     for all in [&ALL[..1], &ALL[..2], &ALL] {
         let mut stage = Stage::new(all.len(), 0, |_| {}).await;
         let payee = stage.pay_through(0, "payee").await;
         stage.stay_down(all, 59 * MINUTE).await;
-        stage.reboot_unattended(all).await;
+        match all.len() > Membership::SMALL_ERA {
+            true => stage.reboot_unattended(all).await,
+            false => stage.restart_processes(all).await,
+        }
         stage.assert_paid(all, payee).await;
     }
 }
@@ -119,7 +124,7 @@ async fn a_clock_that_has_gone_back_is_no_proof_of_youth_even_when_it_has_caught
     let payee = stage.pay_through(0, "payee").await;
     stage.stay_down(&[0], Duration::ZERO).await;
     stage.clocks[0].set_skew(-60_000);
-    stage.reboot_unattended(&[0]).await;
+    stage.restart_processes(&[0]).await;
     sleep(2 * MINUTE).await;
     stage.assert_waiting(&[0], "its clock is behind").await;
     stage.clocks[0].set_skew(0);

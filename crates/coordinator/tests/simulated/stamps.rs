@@ -55,9 +55,34 @@ async fn the_members_of_a_small_era_that_are_restored_out_of_reach_serve_nothing
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_small_network_that_may_grow_goes_on_after_a_reboot_on_the_word_of_one_operator() {
+async fn members_that_were_replaced_serve_nothing_when_their_volumes_are_rolled_back() {
+    for (founders, successors) in [(&[0][..], &[1][..]), (&[0, 1], &[2, 3])] {
+        let mut stage = Stage::new(founders.len(), 0, |_| {}).await;
+        let images = Vec::from_iter(founders.iter().map(|&it| (it, stage.back_up(it))));
+        let anchor = Anchor::of_founders(stage.nodes[0].genesis());
+        let mut members = founders.to_vec();
+        for (place, &successor) in successors.iter().enumerate() {
+            let before = members.clone();
+            members[place] = successor;
+            stage.change_to(&before, &members).await;
+        }
+        stage.pay_through(successors[0], "payee").await;
+        stage.all_behave(successors, CutOff);
+        for (founder, image) in images {
+            stage.nodes[founder].stop().await;
+            stage.memories[founder] = Default::default();
+            stage.anchors[founder] = Arc::new(MemoryAnchors::new(anchor.clone()));
+            stage.restart_on(founder, Some(image)).await;
+        }
+        sleep(LONG_SILENCE).await;
+        stage.assert_stopped(founders).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_small_network_goes_on_after_a_reboot_on_the_word_of_one_operator() {
     for all in [&[0][..], &[0, 1]] {
-        let mut stage = Stage::released(all.len()).await;
+        let mut stage = Stage::new(all.len(), 0, |_| {}).await;
         let payee = stage.pay_through(0, "payee").await;
         stage.reboot_unattended(all).await;
         stage.assert_stopped(all).await;

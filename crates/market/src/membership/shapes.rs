@@ -47,10 +47,10 @@ impl Shapes {
         known.check_growth(proposal, self.old_disks)
     }
 
-    /// The most members that an era can have, and be a minority of restored machines by now.
+    /// The most members that an era can have, and be a few restored machines of a network that has gone on.
+    /// Even one that may not grow can have been replaced, and then no present member need have failed at all.
     pub fn small_era(&self) -> usize {
-        let most = if self.may_outgrow_small_era { Membership::SMALL_ERA } else { 0 };
-        self.old_disks.map_or(most, |old_disks| most.min(old_disks.into()))
+        self.old_disks.map_or(Membership::SMALL_ERA, |most| Membership::SMALL_ERA.min(most.into()))
     }
 }
 
