@@ -104,6 +104,15 @@ mod tests {
         market.assert_consistent();
     }
 
+    /// The previous release wrote this file in the case `bridged` of `cargo xtask upgrade`.
+    #[test]
+    fn so_does_a_state_with_a_bridge_and_a_span_that_is_owed() {
+        let file = include_bytes!("migration/bridged.handover");
+        let market = load_from(file).unwrap().unwrap().snapshot.market;
+        market.assert_consistent();
+        assert!(market.supply().cashed_out > Amount(0) && market.open_blobs().count() > 0);
+    }
+
     #[test]
     fn a_file_that_is_torn_or_damaged_counts_as_none() {
         for place in (0..PREVIOUS_FILE.len()).step_by(997) {
