@@ -2,6 +2,7 @@
 
 use coppice_market::LeaseOutcome::{Discharged, Excused, Expired, Forged, GivenBack, Won};
 use coppice_market::*;
+use coppice_proof::BatchId;
 
 use crate::long_proofs::report_missing;
 use crate::world::*;
@@ -270,4 +271,28 @@ fn an_amendment_s_notice_covers_the_time_and_takes_none_of_it() {
     let Rules { slash_delay, unbonding_delay, .. } = *world.market.rules();
     let settled_at = world.market.make_good_until(lease.lease).unwrap() + slash_delay;
     assert_eq!(world.market.amendments()[0].due_at, settled_at + unbonding_delay.scaled(2, 1));
+}
+
+/// Ada has stalled, and Ben has proved the only job, whose proof no majority can get.
+fn the_proved_root_is_failing() -> (World, Assignment) {
+    let (mut world, lease) = ada_has_stalled();
+    world.wait(world.market.rules().slash_delay + SECOND);
+    world.takes_custody = false;
+    ben_proves_it(&mut world);
+    while !world.story().contains(&(BatchChange::Failing, 0)) {
+        crate::custody::testify(&mut world, &COORDINATORS, kestrel(0), None);
+        world.wait(Span::seconds(5));
+    }
+    (world, lease)
+}
+
+#[test]
+fn a_failing_root_is_given_back_after_its_batch_was_abandoned() {
+    let (mut world, lease) = the_proved_root_is_failing();
+    let BatchId { rollup, sequence: from, epoch } = kestrel(0);
+    let abandon = signed(OPERATOR, Abandon { rollup, from, epoch, data: None });
+    world.apply(Command::Abandon(abandon)).unwrap();
+    assert_eq!(give_back(&mut world, &lease), Ok(Receipt::Applied));
+    world.wait(MAKE_GOOD);
+    assert!(world.market.batch(kestrel(0)).is_none(), "its last lease has ended");
 }
