@@ -17,6 +17,31 @@ The log is therefore read once it has a reading that the node made *after* the h
 
 Blobs are punched out of open files 30 s after finality. So the segments are copied first, and those that have changed are copied again.
 
+## What makes it whole
+
+Release 0.4.0 called a backup whole if its bytes were as they were signed. [Three](bugs/backup-lacks-final-proofs.md) [different](bugs/backup-of-a-repairing-node.md) [losses](bugs/damaged-backup-called-whole.md) passed that test.
+Now a backup is whole only if a rollback to it keeps all that is kept for good, and one check (`backups/inspection.rs`) decides that for all four commands. The options were weighed by reading, and only the chosen ones were built.
+
+| how to know | verdict |
+|---|---|
+| Ask the node whether it is `repairing` | It misses rot that the node has not met, and the proofs of the last half second. It says nothing of an existing file |
+| Read the table's gaps and pending rows | It misses the batches that only the log makes final, which are the ones that were lost |
+| Start a whole node on the copy | It writes history for entries that may never be committed, and `rollback` checks a real disk |
+| **Apply the log to a bare market, and follow the chain of pages from the head that it gives** | Chosen. The chain needs no trust in the table's bookkeeping |
+
+| how to get the proofs that a copy under load lacks | verdict |
+|---|---|
+| Copy again until one is whole | At ten final batches a second, most copies are not |
+| Pin the history after the log | The history is then ahead of its log, and is disowned after a rollback |
+| Have every node store each final proof as a blob | It doubles those writes for ever, and leaves the race |
+| Ask the API | The backup would need a majority, and would wait among strangers just when the node is busy |
+| **Pin the history a second time, and add its proofs to the copy as blobs** | Chosen. A node seeks a final proof among its blobs anyway, so 0.4.0 restores such a file too. It costs a second copy of the history |
+
+- **What the network has written off does not count against a backup,** or one lost proof would end all backups. Nor does a missing input of an open batch, since a stranger's failing batch would do the same. Both are counted.
+- **`restore` refuses nothing for this.** It gives nothing up, and a member may need only its key. `rollback` refuses, on the member whose data is to be kept.
+- **The history store is not read.** The table's copy of the catalog says what is there, and the backup says that it needs that.
+- **Only its own release can apply a log.** So the next release runs this one's hidden `inspect-data`, and reads the verdict as JSON. A log of 0.3.0 or earlier has no such program: its table and blobs are checked, and it is not called whole.
+
 ## What a restore may do
 
 - **It makes an ordinary old disk.** With no stamp, a disk of under an hour counts as young, and three restored nodes would start a network that lacks acknowledged writes. So the archive has a stamp that fits no files, and even `tar` restores that.
@@ -34,7 +59,7 @@ Three nodes on a busy machine, in the test profile, under two batches of 32 leav
 | `verify-backup` | 0.08 | 0.28 |
 | `restore` | 0.3 | 1.3 |
 
-25 backups in a row all opened with no damage. A node that release 0.3.0 ran was backed up and restored too.
+Those times are from before the check. 25 backups in a row all opened with no damage. A node that release 0.3.0 ran was backed up and restored too.
 
 ## Wrong guesses
 

@@ -8,4 +8,4 @@
 
 **What held.** A leader that was cut off, or paused and cut off, while the others went on: none of eight backups claimed to be current.
 
-**Still open.** A backup that is interrupted leaves its draft. Run `timeout -s INT 0.6 coppice coordinator backup FILE`: a hidden `.tmp*.unfinished` stays beside FILE, and no later backup removes it.
+**Still open.** A backup that is killed with SIGKILL leaves its draft: a hidden `.tmp*.unfinished` stays beside FILE, and no later backup removes it. After SIGINT or SIGTERM it deletes that.

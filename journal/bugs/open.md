@@ -35,7 +35,7 @@ These have no test:
 - While something is written off, a change whose leaver dies after the agreement, and before it has denied having that, waits until it is cancelled and agreed again.
 - After a rollback to the time of 0.1, a node that is wiped within about a minute of the first switch exits with 2 (case `rollback_to_first_release`). Start it again a minute later.
 - A worker that is not in `anchor.workers` does not follow its coordinator's move until its `worker.toml` is edited, if no founder is left at its first URL. This has no test.
-- An interrupted `coordinator backup` [leaves its hidden draft](backup-and-a-clock-set-back.md), `.tmp*.unfinished`, beside the file. This has no test.
+- A killed `coordinator backup` [leaves its hidden draft](backup-and-a-clock-set-back.md), `.tmp*.unfinished`, beside the file. This has no test.
 - While a blob is lost, a worker [dials itself](worker-dials-itself.md) and logs each failure. This has no test.
 - A dead sector in the trust anchor, the key or the `owner` note stops a node's start. A coordinator over its disk quota keeps restarting. These have no test.
 - If another program keeps taking every free byte of a node's disk, the log uses up the space that the node has set aside (its *ballast*).

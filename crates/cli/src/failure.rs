@@ -246,8 +246,11 @@ impl From<BackupError> for Failure {
             BackupError::Keystore(error) => error.into(),
             BackupError::Io { ref cause, .. } => Self::unreadable("bad_file", cause, &error),
             BackupError::Unsound { .. } => Self::bad_input("bad_backup", error),
-            BackupError::Misplaced { .. } => Self::bad_input("wrong_place", error),
-            BackupError::NoData(_) | BackupError::CatchingUp => {
+            BackupError::Misplaced { .. } | BackupError::Stream(_) => {
+                Self::bad_input("wrong_place", error)
+            }
+            BackupError::NoRoom(_) => Self::new(Exit::Failed, "bad_file", error),
+            BackupError::NoData(_) | BackupError::CatchingUp | BackupError::Incomplete(_) => {
                 Self::new(Exit::Failed, "not_whole", error)
             }
         }

@@ -51,9 +51,9 @@ pub use membership::{anchor_of_backup, describe_backup};
 pub use node::{Node, NodeError, Settings};
 pub use replica::Letter;
 pub use server::{
-    BackupError, BackupFile, Manifest, Restore, Revocations, StoppedNode, back_up, found,
-    rewrite_data_dir, run, saved_anchor, serve_connections, set_anchor, stamp_anchor,
-    trusts_earlier_release,
+    BackupError, BackupFile, INSPECT_COMMAND, Inspection, Manifest, Restore, Revocations, Sheet,
+    StoppedNode, back_up, check_is_no_stream, found, rewrite_data_dir, run, saved_anchor,
+    serve_connections, set_anchor, stamp_anchor, trusts_earlier_release,
 };
 pub use upgrade::{
     PREVIOUS, Release, Releases, inherited_key, is_followed, mark_as_followed, own_config_file,

@@ -11,6 +11,7 @@ mod coordinator;
 mod dev;
 mod drill;
 mod genesis;
+mod inspect_data;
 mod ledger;
 mod node;
 mod prover;
@@ -90,6 +91,8 @@ pub(crate) enum Command {
     LabAnvil { arguments: Vec<std::ffi::OsString> },
     #[command(hide = true)]
     TrialHandover(trial_handover::Arguments),
+    #[command(name = coppice_coordinator::INSPECT_COMMAND, hide = true)]
+    InspectData(inspect_data::Arguments),
     /// Print a completion script for your shell
     Completions(completions::Arguments),
 }
@@ -106,6 +109,7 @@ impl Command {
             Self::LabProvers => Ok(coppice_lab::live::fleet::host()?),
             Self::LabAnvil { arguments } => Ok(coppice_lab::live::chain::become_anvil(&arguments)?),
             Self::TrialHandover(arguments) => trial_handover::run(arguments),
+            Self::InspectData(arguments) => block_on(inspect_data::run(arguments, output)),
             Self::Wallet(command) => block_on(command.run(output)),
             Self::Rollup(command) => block_on(command.run(output)),
             Self::Batch(command) => block_on(command.run(output)),

@@ -4,6 +4,7 @@ use std::fs;
 
 use coppice_lab::live::cluster::PortBlock;
 use nix::sys::signal::Signal;
+use serde_json::json;
 
 use crate::network::{Network, flags};
 use crate::user::{BAD_INPUT, FAILED, Terminal, User, eventually};
@@ -33,8 +34,14 @@ struct Load {
 
 impl Load {
     fn start(network: &Network) -> Load {
+        Self::with_terms(network, "--depth 3")
+    }
+
+    fn with_terms(network: &Network, terms: &str) -> Load {
         let (_prover, operator) = (network.prover(), network.newcomer());
-        operator.run("coppice rollup register heron --depth 3 --leaf-work 1ms --merge-work 1ms");
+        operator.run(&format!(
+            "coppice rollup register heron --leaf-work 1ms --merge-work 1ms {terms}"
+        ));
         operator.run("seq 2000 > batch.txt; coppice batch submit --wait batch.txt");
         operator
             .write("batcher.sh", "while [ ! -e stop ]; do coppice batch submit batch.txt; done");
@@ -100,6 +107,104 @@ fn one_backup_under_load_brings_a_lost_network_back_with_all_that_was_final_befo
     operator.run("coppice batch submit --wait batch.txt");
     stranger.run("coppice audit");
     assert!(nodes.iter().all(|node| !node.log().contains("damaged")));
+}
+
+/// Only a majority takes custody of a final proof, and its parts are on workers that a rollback may not have.
+#[test]
+fn a_backup_under_load_has_the_proof_of_every_batch_that_is_final_in_its_log() {
+    let (mut network, ports) = (Network::start(3), PortBlock::reserve(3).unwrap());
+    let start_worker = |node: u16| {
+        let place = format!("--host 127.0.0.1 --port {}", ports.first() + node);
+        network
+            .founder
+            .run(&format!("coppice worker init oak-{node} {place} {}", flags(node.into())));
+        network.founder.start(&format!("coppice worker run --config oak-{node}"))
+    };
+    let workers = [0, 1, 2].map(start_worker);
+    eventually("the workers serve", || {
+        network.founder.run("coppice status").matches("oak-").count() == 3
+    });
+    let load = Load::with_terms(&network, "--depth 1 --proof-bytes 60000");
+    load.goes_on();
+    let finals = load.finals();
+    for node in 0..3 {
+        assert_eq!(back_up(&network, node, &format!("{node}.tar"))["is_whole"], true);
+        network.founder.run(&format!("coppice coordinator verify-backup {node}.tar"));
+    }
+    let operator = load.end();
+    (0..3).for_each(|node| lose_machine(&mut network, node));
+    drop(workers);
+
+    let founder = &network.founder;
+    founder.run("for n in 0 1 2; do coppice coordinator restore $n.tar node-$n || exit 1; done");
+    founder.run("rm -r node-0/data node-1/data");
+    for node in [2, 0, 1, 2] {
+        founder.run(&format!("coppice coordinator rollback rollback.toml --config node-{node}"));
+    }
+    let _nodes = ["node-0", "node-1", "node-2"].map(|it| start(&network, it));
+    eventually("the network serves", || {
+        operator.attempt("coppice coordinator accept-rollback").status.success()
+    });
+    let kept = operator.json("coppice rollup show heron")["next_final"].as_u64().unwrap();
+    assert!(kept >= finals);
+    // A proof that is lost is among the last.
+    for sequence in (0..kept).rev().take(20) {
+        operator.run(&format!("coppice batch proof heron/{sequence} --out {sequence}.proof"));
+    }
+    network.stranger().run("coppice audit");
+}
+
+#[test]
+fn data_that_lacks_a_final_proof_is_backed_up_and_rolled_back_to_only_on_purpose() {
+    let mut network = Network::start(1);
+    let operator = Load::start(&network).end();
+    network.nodes[0].stop(Signal::SIGTERM);
+    let (founder, node) = (&network.founder, flags(0));
+    assert_eq!(back_up(&network, 0, "sound.tar")["is_whole"], true);
+    founder.run("rm -r data-0/blobs");
+    assert_eq!(back_up(&network, 0, "no-blobs.tar --allow-incomplete")["damage"], json!([]));
+
+    // A bit flips early in the history's journal, and hides all that follows.
+    let journal = founder.path("data-0/history/0.jnl");
+    let mut bytes = fs::read(&journal).unwrap();
+    bytes[100] ^= 4;
+    fs::write(&journal, bytes).unwrap();
+    let line = format!("coppice coordinator backup bad.tar {node}");
+    assert!(founder.fails(&line, FAILED, "not_whole").contains("it lacks the"));
+    assert_eq!(founder.run("ls -a | grep -c 'unfinished\\|bad' || true"), "0");
+
+    assert_eq!(founder.json(&format!("{line} --allow-incomplete"))["is_whole"], false);
+    founder.fails("coppice coordinator verify-backup bad.tar", FAILED, "not_whole");
+    assert_eq!(
+        founder.json("coppice coordinator restore bad.tar new")["backup"]["is_whole"],
+        false
+    );
+    let rollback = "coppice coordinator rollback rollback.toml --config new";
+    assert!(founder.fails(rollback, BAD_INPUT, "bad_rollback").contains("it lacks the"));
+    assert!(!founder.path("rollback.toml").exists());
+    founder.run(&format!("{rollback} --allow-incomplete"));
+    let _node = start(&network, "new");
+    let address = operator.run("coppice wallet address");
+    assert_ne!(network.stranger().json(&format!("coppice wallet balance {address}"))["balance"], 0);
+}
+
+#[test]
+fn a_pipe_is_refused_by_name_and_no_file_takes_its_place() {
+    let network = Network::start(1);
+    let (founder, node) = (&network.founder, flags(0));
+    founder.run("mkfifo fifo");
+    for stream in ["-", "fifo", "/dev/null"] {
+        for line in [
+            format!("backup {stream} {node}"),
+            format!("verify-backup {stream}"),
+            format!("restore {stream} new"),
+            format!("rollback {stream} {node}"),
+        ] {
+            let line = format!("coppice coordinator {line}");
+            assert!(founder.fails(&line, BAD_INPUT, "wrong_place").contains("pipe"));
+        }
+    }
+    assert!(!founder.path("-").exists());
 }
 
 fn waiting_for_its_operator(node: Terminal) -> Terminal {

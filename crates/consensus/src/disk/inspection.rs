@@ -8,7 +8,7 @@ use openraft::EntryPayload;
 use super::{Disk, Entries};
 use crate::member::Boot;
 use crate::raft::{Entry, LogId};
-use crate::{NodeId, Position};
+use crate::{LogIndex, NodeId, Position};
 
 impl Disk {
     /// The last entry of the log or its snapshot, unless the disk is empty.
@@ -30,10 +30,15 @@ impl Disk {
 
     /// Every command in the log.
     pub fn commands(&self) -> io::Result<Vec<Bytes>> {
+        Ok(self.commands_by_entry()?.into_iter().flat_map(|(_, commands)| commands).collect())
+    }
+
+    /// The same, as a state machine would be given them.
+    pub fn commands_by_entry(&self) -> io::Result<Vec<(LogIndex, Vec<Bytes>)>> {
         let mut commands = Vec::new();
         for entry in self.entries() {
-            if let EntryPayload::Normal(bundle) = entry?.payload {
-                commands.extend(bundle.commands);
+            if let Entry { log_id, payload: EntryPayload::Normal(bundle) } = entry? {
+                commands.push((LogIndex(log_id.index), bundle.commands));
             }
         }
         Ok(commands)

@@ -51,10 +51,7 @@ impl Succession {
         let has_own_snapshot = began_earlier && has_own_snapshot(&config.data_dir);
         let (releases, mut handover, mut seems_earlier) = (Releases::find(), None, false);
         if began_earlier && !has_own_snapshot {
-            handover = handover_file::load(&config.data_dir)?;
-            if let Some(handover) = &mut handover {
-                handover.snapshot.market.learn_span_systems(&genesis.market());
-            }
+            handover = handover_in(&config.data_dir, genesis)?;
             if handover.is_none() && !Releases::follows_previous() {
                 seems_earlier = version_of(saved_anchor(config)?) < VERSION;
                 if seems_earlier {
@@ -128,6 +125,18 @@ async fn cannot_fork(node: &Node, change: &Proposal) -> bool {
     let is_anchored =
         trusted.present().serial >= change.serial && node.core.anchor.save(&trusted).await.is_ok();
     is_anchored || node.is_past_gate()
+}
+
+/// The state that the previous release has left in `data_dir`, as this release takes it up.
+pub(super) fn handover_in(
+    data_dir: &Path,
+    genesis: &GenesisFile,
+) -> Result<Option<Handover>, NodeError> {
+    let mut handover = handover_file::load(data_dir)?;
+    if let Some(handover) = &mut handover {
+        handover.snapshot.market.learn_span_systems(&genesis.market());
+    }
+    Ok(handover)
 }
 
 /// A snapshot that cannot be read is dealt with when the log is opened.

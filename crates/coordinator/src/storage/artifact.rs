@@ -7,7 +7,7 @@ use coppice_proof::BatchId;
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(super) enum Artifact {
+pub(crate) enum Artifact {
     FinalProof(BatchId),
     Forgery(Blob),
 }

@@ -20,6 +20,9 @@ mod archive;
 mod artifact;
 mod corroborate;
 mod history;
+mod inspection;
+#[cfg(test)]
+mod inspection_tests;
 pub(crate) mod key_locks;
 mod lookup;
 mod peers;
@@ -54,6 +57,7 @@ use self::{
 };
 pub use self::{
     history::{Chapter, Link, SlashRecord},
+    inspection::Contents,
     peers::Peers,
     repair::{Health, Needs, Upkeep},
     workers::{Attachment, Booking, Directory, WorkerHandle, Workers},

@@ -102,6 +102,11 @@ impl Content {
         format::stored_length(self.header.length)
     }
 
+    /// The pieces that make them a part of a segment.
+    pub fn stored(&self) -> [Bytes; 2] {
+        [self.prelude.clone(), self.bytes.clone()]
+    }
+
     /// The bytes.
     pub fn bytes(&self) -> &Bytes {
         &self.bytes

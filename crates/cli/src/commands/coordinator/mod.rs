@@ -75,7 +75,7 @@ impl Command {
             Self::Remove(arguments) => remove::run(arguments, output).await,
             Self::Replace(arguments) => replace::run(arguments, output).await,
             Self::Backup(arguments) => backup::run(arguments, output).await,
-            Self::VerifyBackup(arguments) => verify_backup::run(&arguments, output),
+            Self::VerifyBackup(arguments) => verify_backup::run(arguments, output).await,
             Self::Restore(arguments) => restore::run(arguments, output).await,
             Self::Rollback(arguments) => rollback::run(arguments, output).await,
             Self::Cancel(arguments) => cancel::run(arguments, output).await,

@@ -2,13 +2,13 @@
 
 use std::path::PathBuf;
 
-use coppice_coordinator::{BackupFile, Config, Restore};
+use coppice_coordinator::{BackupFile, Config, Inspection, Restore};
 use coppice_market::{Member, Membership};
 use coppice_protocol::RpcUrl;
 use coppice_protocol::tcp::bind_address;
 use serde_json::json;
 
-use super::verify_backup::describe;
+use super::verify_backup::Report;
 use crate::failure::{Failure, Outcome};
 use crate::options::{NetworkOptions, parse_card};
 use crate::output::Output;
@@ -69,6 +69,11 @@ pub(crate) async fn run(arguments: Arguments, output: Output) -> Outcome {
         ));
     };
     restore.carry_out(serving.as_ref())?;
+    // A restore gives nothing up, and may be for the key alone. So only a rollback refuses what is not whole.
+    let inspection = Inspection::of_node(&restore.config).await.unwrap_or_else(|error| {
+        Inspection { unchecked: Some(error.to_string()), ..Inspection::default() }
+    });
+    let found = Report::new(backup.manifest, inspection);
     drop(progress);
 
     let (config, missing) = (restore.path.display(), missing_secrets(&restore.config));
@@ -83,6 +88,11 @@ pub(crate) async fn run(arguments: Arguments, output: Output) -> Outcome {
              coppice coordinator rollback rollback.toml --config {config}"
         ),
     });
+    if serving.is_none() && found.lacks.is_some() {
+        steps.push(
+            "This backup is incomplete, so roll back to another member's if one is whole.".into(),
+        );
+    }
     let card = card.filter(|_| here.as_ref() != Some(known));
     steps.push(match &card {
         Some(card) => format!(
@@ -96,13 +106,13 @@ pub(crate) async fn run(arguments: Arguments, output: Output) -> Outcome {
         ),
     });
     let report = json!({
-        "backup": backup.manifest,
+        "backup": found,
         "config": config.to_string(),
         "majority_serves": serving.is_some(),
         "new_card": card,
         "missing": missing,
     });
-    let text = format!("Restored {config}.\n{}\n{}", describe(&backup.manifest), steps.join("\n"));
+    let text = format!("Restored {config}.\n{}\n{}", found.table(), steps.join("\n"));
     output.once_applied().print(&report, text);
     Ok(())
 }

@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use std::time::UNIX_EPOCH;
 
 use anyhow::Context;
-use coppice_coordinator::StoppedNode;
+use coppice_coordinator::{Config, Inspection, StoppedNode, check_is_no_stream};
 use coppice_protocol::{Backup, Generation, GenesisFile, durable};
 use serde_json::json;
 
@@ -38,6 +38,9 @@ pub(crate) struct Arguments {
     /// Join a rollback that the others have carried out, and set aside any data that it gave up
     #[arg(long)]
     set_aside: bool,
+    /// Go back to this node's data even if it lacks history or final proofs, which are then lost for good
+    #[arg(long)]
+    allow_incomplete: bool,
     /// Fail unless this is the last change of members that the kept backup has
     #[arg(long, value_name = "CHANGE")]
     to: Option<u64>,
@@ -46,12 +49,15 @@ pub(crate) struct Arguments {
 }
 
 pub(crate) async fn run(arguments: Arguments, output: Output) -> Outcome {
-    let Arguments { file, set_aside, to, node } = arguments;
+    let Arguments { file, set_aside, allow_incomplete, to, node } = arguments;
+    check_is_no_stream(&file)?;
     let (config, key) = node.load()?;
-    let (node, own) = (StoppedNode::open(&config, key.address()).await?, key.address());
+    let (mut node, own) = (StoppedNode::open(&config, key.address()).await?, key.address());
     let genesis = GenesisFile::load(&config.genesis)?;
     let found = read(&file, &genesis)?;
+    let is_first = found.is_none();
     let (mut generation, replaced) = choose(found, &node, set_aside)?;
+    let is_new = is_first || replaced.is_some();
     let members = generation.members().clone();
     if let Some(to) = to.filter(|to| *to != members.serial) {
         return Err(refuse(format!("the backup ends at change {}, not {to}", members.serial)));
@@ -63,6 +69,13 @@ pub(crate) async fn run(arguments: Arguments, output: Output) -> Outcome {
             members.addresses()
         )));
     }
+    let mut lines = Vec::from_iter(genesis.bridge.map(|_| BRIDGE_DECIDES.to_owned()));
+    if is_new {
+        // The previous release may have to open the files.
+        drop(node);
+        lines.extend(check_is_whole(&config, allow_incomplete).await?);
+        node = StoppedNode::open(&config, own).await?;
+    }
     if members.includes(own) {
         generation.sign(&key);
     } else if !generation.is_agreed() {
@@ -70,7 +83,6 @@ pub(crate) async fn run(arguments: Arguments, output: Output) -> Outcome {
         return Err(Failure::bad_input("not_coordinator", advice));
     }
 
-    let mut lines = Vec::from_iter(genesis.bridge.map(|_| BRIDGE_DECIDES.to_owned()));
     if let Some(replaced) = replaced {
         let kept = file.with_added_extension("replaced");
         write(&kept, &replaced)?;
@@ -119,6 +131,27 @@ fn now() -> u64 {
 
 fn refuse(reason: String) -> Failure {
     Failure::bad_input("bad_rollback", format!("cannot roll back: {reason}"))
+}
+
+/// Refuses data to which a rollback would lose what is kept for good. Gives what the operator should know of any other.
+async fn check_is_whole(config: &Config, allows_incomplete: bool) -> Outcome<Option<String>> {
+    let inspection = match Inspection::of_node(config).await {
+        Err(error) if allows_incomplete => return Ok(Some(format!("The check failed: {error}."))),
+        inspection => inspection?,
+    };
+    match (inspection.lacks(), inspection.unchecked) {
+        (Some(lacks), _) if allows_incomplete => {
+            Ok(Some(format!("The data is incomplete: {lacks}.")))
+        }
+        (Some(lacks), _) => Err(refuse(format!(
+            "this node's data is not whole: {lacks}. Begin on a member whose data is whole; if this \
+             data is newer than that, move it away first. If nothing better is left, add \
+             --allow-incomplete: what no other member's disk has is then lost for good"
+        ))),
+        (None, unchecked) => {
+            Ok(unchecked.map(|it| format!("The data was checked only in part: {it}.")))
+        }
+    }
 }
 
 /// Two histories under one generation would pass each other's fence.

@@ -5,9 +5,10 @@
 //! ```
 
 use std::collections::BTreeMap;
-use std::fs::File;
+use std::env;
+use std::fs::{self, File, Permissions};
 use std::io::{self, BufReader, BufWriter, Read, Seek, Write};
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 
 use coppice_disk::sync_directory;
@@ -16,10 +17,12 @@ use coppice_proof::Address;
 use coppice_protocol::{Anchor, GenesisFile, Key, NetworkId, Purpose, Signature};
 use serde::{Deserialize, Serialize};
 use tar::{Archive, EntryType, Header};
-use tempfile::NamedTempFile;
+use tempfile::{NamedTempFile, TempDir};
 
+use super::blocking;
 use super::error::BackupError;
-use super::pinned::Pinned;
+use super::inspection::Inspection;
+use super::pinned::{BUFFER_BYTES, Pinned};
 
 pub(super) const CONFIG: &str = "node.toml";
 pub(super) const KEY: &str = "key.json";
@@ -31,7 +34,6 @@ const MANIFEST: &str = "backup.toml";
 const PURPOSE: Purpose = Purpose("Coppice backup v1\n");
 const FORMAT: &[u8; 16] = b"coppice backup 1";
 const TRAILER_BYTES: usize = 32 + 65 + FORMAT.len();
-const BUFFER_BYTES: usize = 1 << 20;
 
 /// What a backup says of itself.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -68,9 +70,9 @@ impl Write for Hashing {
 }
 
 impl Draft {
-    /// Only its owner can read the file.
-    pub(super) fn create(path: &Path, folder: &Path, now: Timestamp) -> io::Result<Draft> {
-        let file = Hashing(NamedTempFile::with_suffix_in(".unfinished", folder)?, <_>::default());
+    /// Only its owner can read the file. Meanwhile it is in the `scratch` folder.
+    pub(super) fn create(path: &Path, scratch: &Path, now: Timestamp) -> io::Result<Draft> {
+        let file = Hashing(NamedTempFile::new_in(scratch)?, <_>::default());
         let archive = tar::Builder::new(BufWriter::with_capacity(BUFFER_BYTES, file));
         Ok(Draft { path: path.into(), archive, seconds: now.0 / 1_000 })
     }
@@ -79,7 +81,7 @@ impl Draft {
         self.add(EntryType::Regular, name.as_ref(), bytes.len() as u64, bytes)
     }
 
-    /// Puts the `files` in this `folder` of the archive. A later file replaces an earlier one of its name.
+    /// Puts the `files` in this `folder` of the archive.
     pub(super) fn add_all(&mut self, folder: &Path, files: Pinned) -> io::Result<()> {
         for inner in files.folders() {
             self.add(EntryType::Directory, &folder.join(inner), 0, io::empty())?;
@@ -107,14 +109,14 @@ impl Draft {
         let signature = key.sign(PURPOSE, manifest.network, hash.as_bytes());
         file.write_all(&[&hash.as_bytes()[..], &signature.0, FORMAT].concat())?;
         file.as_file().sync_all()?;
-        let folder = file.path().with_file_name("");
         file.persist_noclobber(&self.path)?;
-        sync_directory(&folder)
+        sync_directory(&self.path.with_file_name("."))
     }
 }
 
 /// A backup of which every byte is as a member of its network signed it.
 pub struct BackupFile {
+    path: PathBuf,
     file: File,
     /// The files outside the data directory, by their names.
     pub(super) papers: BTreeMap<PathBuf, String>,
@@ -129,14 +131,15 @@ pub struct BackupFile {
 impl BackupFile {
     /// Reads and checks the whole file. This blocks.
     pub fn open(path: &Path) -> Result<BackupFile, BackupError> {
+        check_is_no_stream(path)?;
         let file = File::open(path).map_err(BackupError::at(path))?;
-        Self::check(file).map_err(|cause| match cause.raw_os_error() {
+        Self::check(path, file).map_err(|cause| match cause.raw_os_error() {
             Some(_) => BackupError::at(path)(cause),
             None => BackupError::Unsound { path: path.into(), flaw: cause.to_string() },
         })
     }
 
-    fn check(file: File) -> io::Result<BackupFile> {
+    fn check(path: &Path, file: File) -> io::Result<BackupFile> {
         let (hash, signature) = check_hash(&file)?;
         let papers = read_papers(&file)?;
         let paper = |name: &str| {
@@ -155,21 +158,62 @@ impl BackupFile {
             return Err(io::Error::other(format!("{coordinator}, who signed it, was no member")));
         }
         [CONFIG, KEY].into_iter().try_for_each(|name| paper(name).map(drop))?;
-        Ok(BackupFile { file, papers, manifest, genesis, anchor })
+        Ok(BackupFile { path: path.into(), file, papers, manifest, genesis, anchor })
+    }
+
+    /// Checks what a rollback to it would keep. That takes a copy of its data: beside the file, or else in the
+    /// folder for temporary files, since backups are often kept where nothing can be written.
+    pub async fn inspect(&self) -> Result<Inspection, BackupError> {
+        let copy = match self.copy_in(&self.path.with_file_name(".")).await {
+            Err(_) => {
+                self.copy_in(&env::temp_dir()).await.map_err(BackupError::at(&env::temp_dir()))
+            }
+            Ok(copy) => Ok(copy),
+        }?;
+        let settings = self.papers[Path::new(CONFIG)].parse::<toml::Table>();
+        let has_store = settings.is_ok_and(|it| it.contains_key("history_store"));
+        Inspection::of(&copy.path().join(DATA), &copy.path().join(GENESIS), has_store).await
+    }
+
+    async fn copy_in(&self, folder: &Path) -> io::Result<TempDir> {
+        let (copy, file) = (scratch_in(folder)?, self.file.try_clone()?);
+        let folder = copy.path().to_owned();
+        fs::write(folder.join(GENESIS), &self.papers[Path::new(GENESIS)])?;
+        blocking(move || unpack_data(&file, &folder)).await?.map(|()| copy)
     }
 
     /// Writes the data directory, with no sync, as [`DATA`] in `folder`.
     pub(super) fn unpack_data(&self, folder: &Path) -> io::Result<()> {
-        (&self.file).rewind()?;
-        let mut archive = Archive::new(BufReader::with_capacity(BUFFER_BYTES, &self.file));
-        for entry in archive.entries()? {
-            let mut entry = entry?;
-            if entry.path()?.starts_with(DATA) {
-                entry.unpack_in(folder)?;
-            }
-        }
-        Ok(())
+        unpack_data(&self.file, folder)
     }
+}
+
+/// Refuses `-`, a pipe or a device. None can be read twice, and `-` would be taken for a file's name.
+pub fn check_is_no_stream(path: &Path) -> Result<(), BackupError> {
+    let is_special = fs::metadata(path).is_ok_and(|it| !it.is_file() && !it.is_dir());
+    match is_special || path == Path::new("-") {
+        true => Err(BackupError::Stream(path.into())),
+        false => Ok(()),
+    }
+}
+
+/// A hidden folder in `folder`, which only its owner can read.
+pub(super) fn scratch_in(folder: &Path) -> io::Result<TempDir> {
+    let permissions = Permissions::from_mode(0o700);
+    tempfile::Builder::new().suffix(".unfinished").permissions(permissions).tempdir_in(folder)
+}
+
+/// A later file replaces an earlier one of its name.
+fn unpack_data(mut file: &File, folder: &Path) -> io::Result<()> {
+    file.rewind()?;
+    let mut archive = Archive::new(BufReader::with_capacity(BUFFER_BYTES, file));
+    for entry in archive.entries()? {
+        let mut entry = entry?;
+        if entry.path()?.starts_with(DATA) {
+            entry.unpack_in(folder)?;
+        }
+    }
+    Ok(())
 }
 
 fn check_hash(file: &File) -> io::Result<(blake3::Hash, Signature)> {

@@ -5,11 +5,20 @@
 
 mod error;
 mod file;
+mod inspection;
 mod pinned;
 mod restore;
 mod take;
 
 pub use self::error::BackupError;
-pub use self::file::{BackupFile, Manifest};
+pub use self::file::{BackupFile, Manifest, check_is_no_stream};
+pub use self::inspection::{INSPECT_COMMAND, Inspection, Sheet};
 pub use self::restore::Restore;
 pub use self::take::back_up;
+
+/// Long work has a thread of its own, so that a command that is interrupted deletes its copies at once.
+async fn blocking<T: Send + 'static>(
+    work: impl FnOnce() -> T + Send + 'static,
+) -> std::io::Result<T> {
+    Ok(tokio::task::spawn_blocking(work).await?)
+}

@@ -4,9 +4,10 @@
 
 use std::collections::BTreeMap;
 use std::fs::{self, File};
-use std::io::{self, ErrorKind, Read};
+use std::io::{self, BufReader, ErrorKind, Read};
 use std::os::unix::fs::{DirEntryExt, FileExt};
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 use nix::sys::resource::{Resource, getrlimit, setrlimit};
 
@@ -14,10 +15,12 @@ use crate::machine::disk::newest_journal;
 
 /// A folder changes a few times a second at most, and is listed in milliseconds.
 const MOST_TRIES: usize = 1_000;
+pub(super) const BUFFER_BYTES: usize = 1 << 20;
 
 /// The inode of each file, or nothing for a folder, by its path from the root.
 type Listing = BTreeMap<PathBuf, Option<u64>>;
 
+#[derive(Clone)]
 pub(super) struct Pinned {
     root: PathBuf,
     is_wanted: fn(&Path) -> bool,
@@ -45,7 +48,7 @@ impl Pinned {
     fn open(root: &Path, is_wanted: fn(&Path) -> bool) -> io::Result<Pinned> {
         let (listing, mut files) = (list(root, is_wanted)?, BTreeMap::new());
         for (path, _) in listing.iter().filter(|(_, inode)| inode.is_some()) {
-            let file = File::open(root.join(path))?;
+            let file = Arc::new(File::open(root.join(path))?);
             files.insert(path.clone(), Prefix { file, read: 0, length: 0 });
         }
         Ok(Pinned { root: root.into(), is_wanted, listing, files })
@@ -61,7 +64,7 @@ impl Pinned {
         for prefix in self.files.values_mut() {
             prefix.length = prefix.file.metadata()?.len();
         }
-        let files = self.files.iter().map(|(path, it)| (path.as_path(), &it.file));
+        let files = self.files.iter().map(|(path, it)| (path.as_path(), &*it.file));
         if let Some((journal, end)) = newest_journal(files)?.map(|it| (it.0.to_owned(), it.1)) {
             self.files.entry(journal).and_modify(|it| it.length = end);
         }
@@ -75,9 +78,11 @@ impl Pinned {
 
     /// Writes the files below `root`, over any that are there.
     pub(super) fn copy_to(self, root: &Path) -> io::Result<()> {
+        fs::create_dir_all(root)?;
         self.folders().try_for_each(|folder| fs::create_dir_all(root.join(folder)))?;
-        self.files.into_iter().try_for_each(|(path, mut prefix)| {
-            io::copy(&mut prefix, &mut File::create(root.join(path))?).map(drop)
+        self.files.into_iter().try_for_each(|(path, prefix)| {
+            let mut bytes = BufReader::with_capacity(BUFFER_BYTES, prefix);
+            io::copy(&mut bytes, &mut File::create(root.join(path))?).map(drop)
         })
     }
 }
@@ -100,8 +105,9 @@ fn list(root: &Path, is_wanted: fn(&Path) -> bool) -> io::Result<Listing> {
 }
 
 /// The first bytes of a file. Reading them fails if the file has been cut back.
+#[derive(Clone)]
 pub(super) struct Prefix {
-    file: File,
+    file: Arc<File>,
     read: u64,
     pub(super) length: u64,
 }

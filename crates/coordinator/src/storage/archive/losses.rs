@@ -23,7 +23,7 @@ use crate::storage::lookup::Unknown;
 use crate::storage::{Stopped, Storage, Unavailable};
 
 /// The value of the pending row of an artifact that is written off.
-pub(super) const MARK: Bytes = Bytes::from_static(&[1]);
+pub(in crate::storage) const MARK: Bytes = Bytes::from_static(&[1]);
 /// The least time between the two censuses. It outlasts a restart of workers, and any copy on its way.
 const SECOND_LOOK: Duration = Duration::from_secs(20);
 /// How long a blob of open work must be nowhere before it is written off. Its

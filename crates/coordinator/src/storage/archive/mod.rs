@@ -25,7 +25,7 @@ use futures::{StreamExt, future::ready, stream};
 use tokio::time::{Instant, sleep, timeout_at};
 
 pub(super) use self::assemble::MAX_PREFIX_BYTES;
-pub(super) use self::losses::Losses;
+pub(super) use self::losses::{Losses, MARK};
 use super::{
     Stopped, Storage, Threshold, Unavailable, artifact::Artifact, history::Key, peers::Request,
 };
@@ -106,7 +106,7 @@ impl Storage {
                 if self.losses.lock().is_written_off(artifact) {
                     continue;
                 }
-                if value == losses::MARK
+                if value == MARK
                     && let Ok(proved) = self.origin(artifact).await
                 {
                     self.write_off(artifact, proved.as_ref()).await;

@@ -24,6 +24,7 @@ mod doubts;
 #[cfg(test)]
 mod golden;
 mod heads;
+mod inspection;
 mod keys;
 mod lineage;
 mod link;
@@ -53,6 +54,7 @@ use tokio::sync::{RwLock, RwLockReadGuard, mpsc, oneshot};
 use self::doubts::Doubts;
 use self::heads::KnownHeads;
 pub(crate) use self::heads::entry_of_page;
+pub(super) use self::inspection::{Shortfall, kept};
 pub(crate) use self::recall::missing_from_history;
 pub(crate) use self::unindexed::UnindexedSlashes;
 use self::writer::{Eviction, Step, Writer};

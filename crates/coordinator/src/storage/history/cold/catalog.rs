@@ -26,7 +26,7 @@ use crate::storage::{
 
 const GROUP: usize = 8;
 /// The format of a catalog, and of all that it leads to.
-const FORMAT: &[u8] = &[1];
+pub(super) const FORMAT: &[u8] = &[1];
 
 impl Root {
     fn purpose(self) -> Purpose {

@@ -31,6 +31,7 @@ mod inventory;
 mod mend;
 mod objects;
 mod omissions;
+mod outline;
 mod pack;
 mod reads;
 mod summary;
@@ -56,6 +57,7 @@ use tokio::{
     time::{Instant, sleep},
 };
 
+pub(super) use self::outline::Outline;
 use self::{catalog::Catalog, inventory::Inventory, objects::Objects};
 use crate::machine::disk::HistoryStore;
 use crate::storage::{Stopped, Storage, artifact::Artifact};
