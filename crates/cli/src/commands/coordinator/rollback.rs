@@ -59,16 +59,7 @@ pub(crate) async fn run(arguments: Arguments, output: Output) -> Outcome {
     let (mut generation, replaced) = choose(found, &node, set_aside)?;
     let is_new = is_first || replaced.is_some();
     let members = generation.members().clone();
-    if let Some(to) = to.filter(|to| *to != members.serial) {
-        return Err(refuse(format!("the backup ends at change {}, not {to}", members.serial)));
-    }
-    if !generation.is_related_to(&node.anchor) && !set_aside {
-        return Err(refuse(format!(
-            "its members are {:?}, of whom this node's trust anchor knows nothing; if they are the \
-             true ones, add --set-aside",
-            members.addresses()
-        )));
-    }
+    check_members(&generation, &node, to, set_aside)?;
     let mut lines = Vec::from_iter(genesis.bridge.map(|_| BRIDGE_DECIDES.to_owned()));
     if is_new {
         // The previous release may have to open the files.
@@ -131,6 +122,26 @@ fn now() -> u64 {
 
 fn refuse(reason: String) -> Failure {
     Failure::bad_input("bad_rollback", format!("cannot roll back: {reason}"))
+}
+
+fn check_members(
+    generation: &Generation,
+    node: &StoppedNode,
+    to: Option<u64>,
+    set_aside: bool,
+) -> Outcome {
+    let members = generation.members();
+    if let Some(to) = to.filter(|to| *to != members.serial) {
+        return Err(refuse(format!("the backup ends at change {}, not {to}", members.serial)));
+    }
+    if !generation.is_related_to(&node.anchor) && !set_aside {
+        return Err(refuse(format!(
+            "its members are {:?}, of whom this node's trust anchor knows nothing; if they are the \
+             true ones, add --set-aside",
+            members.addresses()
+        )));
+    }
+    Ok(())
 }
 
 /// Refuses data to which a rollback would lose what is kept for good. Gives what the operator should know of any other.
