@@ -16,7 +16,7 @@ EXAMPLE_VM = f"{EXAMPLE} --vm"
 
 def first_release():
     """The program of release 0.1.0. To take over from it, COPPICE needs the programs in between beside it."""
-    for between in "coppice-0.1.1", "coppice-0.2.1", "coppice-0.3.0":
+    for between in "coppice-0.1.1", "coppice-0.2.1", "coppice-0.3.0", "coppice-0.4.1":
         needed(pathlib.Path(STOCK).with_name(between), "run `cargo xtask upgrade --every-release`, and set COPPICE=target/releases/debug/coppice")
     return needed(RELEASES / "0.1.0/coppice", "run `cargo xtask upgrade --every-release`, or set COPPICE_RELEASES")
 

@@ -11,7 +11,7 @@ L = Desk(founder=first_release())
 
 async def switch(times):
     failures = []
-    for release in ["0.2.1", "0.3.0", L.cli("--version").split()[1]][:times]:
+    for release in ["0.2.1", "0.3.0", "0.4.1", L.cli("--version").split()[1]][:times]:
         answers = [await L.attempt("coordinator", "upgrade", "--config", f"n{n}/node.toml") for n in (0, 1)]
         await L.see(90, lambda: all(L.status(n).get("version", "").startswith(release) for n in L.nodes), "the switch")
         assert await L.healthy() is not None

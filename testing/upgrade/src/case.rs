@@ -3,7 +3,7 @@
 /// The release under test.
 pub(crate) const LATEST: &str = env!("CARGO_PKG_VERSION");
 /// The release whose state it migrates.
-pub(crate) const PREVIOUS: &str = "0.4.0";
+pub(crate) const PREVIOUS: &str = "0.4.1";
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
 pub(crate) enum Case {
@@ -33,6 +33,8 @@ pub(crate) enum Case {
     FromSecond,
     /// As `rolling`, on a network that 0.3.0 founded. It needs --every-release
     FromThird,
+    /// As `rolling`, on a network that 0.4.0 founded. It needs --every-release
+    FromFourth,
     /// Under 0.1.0 a rewind is abandoned, and a hot key is revoked. It needs --every-release
     Inherited,
     #[value(skip)]
@@ -46,6 +48,7 @@ impl Case {
             Self::FromFirst | Self::Inherited => "0.1.0",
             Self::FromSecond => "0.2.0",
             Self::FromThird | Self::Spans => "0.3.0",
+            Self::FromFourth => "0.4.0",
             _ => PREVIOUS,
         }
     }

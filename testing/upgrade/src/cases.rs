@@ -36,7 +36,7 @@ impl Case {
     pub(crate) async fn play(self, trial: &mut Trial<'_>) -> Result<()> {
         match self {
             Self::Rolling => trial.rolling(&LOSSES).await,
-            Self::FromFirst | Self::FromSecond | Self::FromThird => {
+            Self::FromFirst | Self::FromSecond | Self::FromThird | Self::FromFourth => {
                 trial.rolling(&[&LOSSES[..], &OLDER_LOSSES].concat()).await
             }
             Self::Killed => trial.killed().await,

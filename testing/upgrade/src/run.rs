@@ -78,7 +78,7 @@ async fn play_under_load(setup: &Setup<'_>) -> Result<bool> {
     let mut old_users = OldUsers::begin(founder.clone(), directory, network.urls()).await?;
     let (mut features, mut store, mut pasts) = (None, None, Vec::new());
     // Release 0.1.0 has none of the features.
-    if matches!(case, Case::Rolling | Case::FromSecond | Case::FromThird) {
+    if matches!(case, Case::Rolling | Case::FromSecond | Case::FromThird | Case::FromFourth) {
         let ports = first_port + network::NODE_PORTS;
         features = Some(Features::begin(founder.clone(), directory, &network, ports).await?);
     }
@@ -163,7 +163,7 @@ fn setting(case: Case) -> (String, toml::Table) {
         toml::toml! { speedup = SPEEDUP lease_allowance = 60_000 offer_lifetime = 10_000 };
     match case {
         Case::Benchmark => (include_str!("../benchmark.toml").into(), toml::Table::new()),
-        Case::Rolling | Case::FromSecond | Case::FromThird => {
+        Case::Rolling | Case::FromSecond | Case::FromThird | Case::FromFourth => {
             // So an amendment stays pending throughout. Proofs of this size go to workers.
             rules.insert("unbonding_delay".into(), 7_200_000.into());
             (load.replace("[work]\n", "[work]\nproof_bytes = 10_000\n"), rules)
