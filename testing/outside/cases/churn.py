@@ -31,7 +31,7 @@ class Churn(Council):
         super().__init__("churn", 12000, int(SIZE), KEYS - int(SIZE), links=True)
         self.rng, self.present, self.spares = random.Random(SEED), list(self.founders), list(self.nodes[int(SIZE) :])
         self.known = list(self.present)  # Those that the clients call: members, newcomers and leavers.
-        self.eras, self.binary = [], STOCK if int(SIZE) > 2 else previous_release()
+        self.eras, self.binary = [], STOCK if int(SIZE) > 2 else third_release()
         self.doubts = ["may have grown"]  # Those that an operator may have to settle.
 
     def urls(self):

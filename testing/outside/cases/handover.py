@@ -24,7 +24,7 @@ class Handover(Council):
 
 
 L = Handover("handover", 18600, 1 if CHANGE == "grow" else 3, spare=2)
-L.binary = previous_release() if CHANGE == "grow" else STOCK
+L.binary = third_release() if CHANGE == "grow" else STOCK
 
 
 async def main():

@@ -9,7 +9,7 @@ all outlive a reboot and a power cut.
 from desk import *
 
 SIZE, EARLIER = int(sys.argv.pop(1)), "earlier" in sys.argv
-L = Desk(SIZE, spare=2, founder=needed(RELEASES / "0.2.0/coppice", "run `cargo xtask upgrade --every-release`") if EARLIER else STOCK if SIZE > 2 else previous_release())
+L = Desk(SIZE, spare=2, founder=needed(RELEASES / "0.2.0/coppice", "run `cargo xtask upgrade --every-release`") if EARLIER else STOCK if SIZE > 2 else third_release())
 
 
 async def start(nodes):

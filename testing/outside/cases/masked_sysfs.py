@@ -8,9 +8,9 @@ Must hold: the founder does not serve, though its stamp has come back.
 
 import subprocess
 
-from desk import CONTROL, Desk, needed, previous_release
+from desk import CONTROL, Desk, needed, third_release
 
-L = Desk(1, spare=2, founder=previous_release())
+L = Desk(1, spare=2, founder=third_release())
 
 
 def shell(steps):

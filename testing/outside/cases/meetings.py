@@ -7,8 +7,8 @@ Must hold: every admitted batch ends with a valid proof, no honest daemon is sla
     drain      Machines are switched off as soon as `prover drain --wait` returns. The export then equals the ledger (172, 173).
     early      Witnesses race their batches, also rival and refused ones, while gateways and workers are killed (174).
     mishaps    Daemons are paused and killed past their leases' expiry, and make good. The farm's others work on (42, 164).
-    old        Daemons and the command line of release 0.3.0 take part (63).
-    upgraded   Release 0.3.0 founds the network, which upgrades but keeps its workers. Then come `early` and `restore`, with no spans.
+    old        Daemons and the command line of the previous release take part (63).
+    upgraded   The previous release founds the network, which upgrades but keeps its workers. Then come `early` and `restore`.
 """
 
 import csv, random

@@ -20,12 +20,12 @@ import asyncio
 import shutil
 import sys
 
-from desk import STOCK, Desk, previous_release, say
+from desk import STOCK, Desk, third_release, say
 
 WAY, HOURS = sys.argv[1], int(sys.argv[2])
 del sys.argv[1:]
 IS_NEW = WAY in ("all", "replaced", "removed", "new_key")
-L = Desk(3 if WAY in ("all", "replaced", "removed") else 1, spare=3, founder=STOCK if IS_NEW else previous_release())
+L = Desk(3 if WAY in ("all", "replaced", "removed") else 1, spare=3, founder=STOCK if IS_NEW else third_release())
 
 
 async def back_up():

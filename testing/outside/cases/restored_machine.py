@@ -15,7 +15,7 @@ from council import *
 SIZE, NEWCOMERS, KEEP = {"one": 1, "three": 3}[sys.argv[1]], sys.argv[2], "keep" in sys.argv
 del sys.argv[1:]
 L = Council("restored_machine", 23100, SIZE, spare=2)
-L.binary = previous_release() if SIZE == 1 else STOCK
+L.binary = third_release() if SIZE == 1 else STOCK
 new, restored = [SIZE, SIZE + 1], [0] if SIZE == 1 else [0, 1]
 
 

@@ -42,7 +42,7 @@ async def main():
         L.stop(n)
         await L.copy(f"n{n}", f"backup{n}")
     await start_all()
-    times = 1 if "early" in sys.argv else 3
+    times = 1 if "early" in sys.argv else 4
     broken = await switch(times)
     if not CONTROL:
         await roll_back()

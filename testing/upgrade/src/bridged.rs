@@ -7,8 +7,8 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use coppice_lab::live::process::Process;
-use coppice_market::{Instruction, LeaseId, LeaseOutcome, Registration, Span};
-use coppice_proof::{Address, Depth, Digest, StandInSettings, State, Work};
+use coppice_market::{LeaseId, LeaseOutcome};
+use coppice_proof::Address;
 use coppice_protocol::AttemptsQuery;
 use futures::future::try_join_all;
 use nix::sys::signal::Signal;
@@ -17,13 +17,15 @@ use serde_json::{Value, json};
 use crate::case::PREVIOUS;
 use crate::network::{Node, edit};
 use crate::terminal::{Terminal, wait_for};
-use crate::trio::{Setup, signer, wait_until_serving};
+use crate::trio::{Setup, wait_until_serving};
 
 const BLOCK_TIME: Duration = Duration::from_millis(200);
 /// So the hour of a dispute takes four seconds.
 const SECONDS_PER_BLOCK: u64 = 180;
 const DEPOSIT: u64 = 90_000_000;
 const CASH_OUT: u64 = 700_000;
+/// Its proofs are long enough to go to workers.
+const REGISTER: &str = "rollup register egret --depth 2 --leaf-work 1s --merge-work 100ms --window 1h --proof-bytes 10000";
 const SUBMIT: &str = "batch submit --rollup egret batch.txt";
 
 pub(crate) async fn play(setup: &Setup<'_>) -> Result<()> {
@@ -45,7 +47,7 @@ pub(crate) async fn play(setup: &Setup<'_>) -> Result<()> {
         }
     }
     operator.shell("seq 100 > batch.txt").await?;
-    signer(&operator, &nodes[0])?.order(Instruction::Register(registration()?)).await?;
+    operator.run(previous, REGISTER).await?;
     operator.run(previous, &format!("wallet cash-out {CASH_OUT}")).await?;
     setup.install(&mut nodes).await?;
     let mut daemon = prover.start(previous, "prover run --stake 80000000 --slots 4").await?;
@@ -82,20 +84,6 @@ pub(crate) async fn play(setup: &Setup<'_>) -> Result<()> {
     }
     narrator.say("passed: the span was made good, the cash-out paid, and a deposit credited");
     Ok(())
-}
-
-/// Its proofs are long enough to go to workers.
-fn registration() -> Result<Registration> {
-    let settings = StandInSettings::new(Work(1_000), Work(100));
-    Ok(Registration {
-        name: "egret".parse()?,
-        profile: StandInSettings { proof_bytes: 10_000, ..settings }
-            .recursive_profile(Depth::new(2).context("too deep")?),
-        start: State(Digest::ZERO),
-        window: Span::seconds(3_600),
-        backlog_limit: 100,
-        thrifty: false,
-    })
 }
 
 /// Follows the guide to Ethereum, and gives the deployer's terminal once the `nodes` serve.
