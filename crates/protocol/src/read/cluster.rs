@@ -1,6 +1,6 @@
 //! The coordinators' condition, as each sees itself and the others.
 
-use coppice_market::{Member, Span, Timestamp};
+use coppice_market::{BalanceSheet, Member, Span, Timestamp};
 use coppice_proof::{Address, MachineName, SystemName};
 use serde::{Deserialize, Serialize};
 
@@ -45,8 +45,13 @@ pub struct NodeStatus {
     pub ethereum: Option<String>,
     /// Whether some rollup's window is short, and its kernel has no BBR for its sockets.
     pub lacks_bbr: bool,
-    /// The short hash of the contract's latest sheet, if it has caught up and that is not its network's.
+    /// The short hash of the contract's latest sheet, if it has committed another under that number, or
+    /// has caught up and has none.
     pub denied_sheet: Option<[u8; 27]>,
+    /// The number under which its Ethereum node shows that sheet.
+    pub denied_number: Option<u64>,
+    /// The bridge's settled sheet and its pending one, as far as it has applied the log.
+    pub sheets: Vec<BalanceSheet>,
 }
 
 /// The condition of one coordinator's history store.
