@@ -49,4 +49,4 @@ The contract's balance was the ledger's money less the claims at each of the aud
 
 - A majority that first replaces the honest members leaves the watcher nobody who objects.
 - A signed sheet is public. If a rollback gives one up before it is posted, anybody who kept it can post it first, and so end the network. Nobody is paid twice.
-- `wallet transfer` takes the bridge's own address, though a cash-out does not. That money is lost, as with any address that has no key.
+- `wallet transfer` took the bridge's own address, [until 0.5.0](bugs/transfer-to-the-bridge.md). That money is lost, as with any address that has no key.

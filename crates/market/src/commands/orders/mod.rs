@@ -68,7 +68,7 @@ impl Market {
         match instruction {
             Instruction::Faucet => payments::faucet(account, self.faucet, &self.ledger).map(Some),
             Instruction::Transfer { to, amount } => {
-                payments::transfer(account, *to, *amount).map(Some)
+                payments::transfer(account, *to, *amount, self.bridge()).map(Some)
             }
             Instruction::CashOut { to, amount } => {
                 payments::cash_out(account, *to, *amount, self.bridge()).map(Some)

@@ -36,7 +36,14 @@ pub(super) fn cash_out(
     Ok(Movement { from, to, amount, reason: Reason::CashOut })
 }
 
-pub(super) fn transfer(from: Address, to: Address, amount: Amount) -> Result<Movement, Refusal> {
+/// Nobody has a key to an address that the bridge cannot pay, so a balance there could never leave.
+pub(super) fn transfer(
+    from: Address,
+    to: Address,
+    amount: Amount,
+    bridge: Option<&Bridge>,
+) -> Result<Movement, Refusal> {
+    bridge.map_or(Ok(()), |it| it.check_payable(to))?;
     check_positive(amount)?;
     let (from, to) = (Pot::Balance(from), Pot::Balance(to));
     Ok(Movement { from, to, amount, reason: Reason::Transfer })

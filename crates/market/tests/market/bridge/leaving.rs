@@ -51,6 +51,28 @@ fn only_the_owner_cashes_out_and_not_to_where_tokens_are_lost() {
     assert_eq!(scene.world.apply(by_hot_key), Err(Refusal::OwnerOnly));
 }
 
+#[test]
+fn no_transfer_goes_where_it_could_never_be_cashed_out() {
+    let mut scene = Bridged::funded(&bridged_genesis(), 0);
+    for to in [Address::ZERO, DEAD_ADDRESS, CONTRACT.address, CONTRACT.token] {
+        let answer = scene.world.order(ADA, Transfer { to, amount: STAKE });
+        assert_eq!(answer, Err(Refusal::Unpayable(to)));
+    }
+    assert_eq!(figures(&scene, ADA), [Amount::ZERO, FUNDS]);
+}
+
+/// The contract takes such a deposit, and a network of release 0.4.0 took such transfers.
+#[test]
+fn a_balance_that_nobody_can_spend_holds_up_no_sheet_and_no_escape() {
+    let mut scene = Bridged::funded(&bridged_genesis(), 0);
+    scene.chain.mine(12).deposit(CONTRACT.token, STAKE).unwrap();
+    scene.cut();
+    scene.settle();
+    let sent = scene.chain.mine(DISPUTE_PERIOD).wind_up();
+    assert_eq!(scene.chain.head().last_mature(), 1);
+    assert_eq!((sent[&CONTRACT.token], sent[&ADA]), (STAKE, FUNDS));
+}
+
 /// Ada takes out all that the market lets her.
 fn ada_flees(scene: &mut Bridged) {
     let state = scene.world.market.account(ADA);
