@@ -80,7 +80,7 @@ These are three runs of `apply` and `Page::seal` in the optimised dev profile, b
 
 - A new account has 16 free orders, and a whole balance leaves free. So one `order_fee` can buy about six new holdings, each 1,200 gas for the relay. No holding is ever forgotten.
 - Money that arrives between the signing of a whole balance's cash-out and its turn makes it an ordinary one, which needs the fee. The wallet must sign again.
-- A *transfer* to an address that cannot be paid is accepted, as a mistyped one always was. Its tokens never leave.
+- A *transfer* to an address that cannot be paid was accepted [until 0.5.0](bugs/transfer-to-the-bridge.md). A mistyped one still is.
 - `compare_with_chain` knows two sheets, so it cannot judge an older one. A restore loses what came after the last posted sheet.
 - The market's seeded runs have no restores, give-backs or amendments: the cluster's do. The model has no timeout or cap. The vectors have no sheet of several parts.
 
@@ -130,7 +130,7 @@ Not shown: no simulated prover cashes out, so only the market's own tests have a
 
 ## How a coordinator follows the contract
 
-As of release 0.4.0. It reads the contract once a second.
+As of release 0.4.0: [later a majority had to sight a thing at once](majority-at-once.md). It reads the contract once a second.
 
 | | what happens | where |
 |---|---|---|

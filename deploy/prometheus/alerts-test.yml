@@ -173,6 +173,10 @@ tests:
     input_series:
       - { series: 'coppice_watcher_false_sheet{instance="well"}', values: 0x90 }
       - { series: 'coppice_watcher_false_sheet{instance="ill"}', values: 0 1x89 }
+      - { series: 'coppice_watcher_unseen_sheet{instance="well"}', values: 0x90 }
+      - { series: 'coppice_watcher_unseen_sheet{instance="ill"}', values: 0 1x89 }
+      - { series: 'coppice_watcher_knows_committee{instance="well"}', values: 1x90 }
+      - { series: 'coppice_watcher_knows_committee{instance="lost"}', values: 1 0x89 }
       - { series: 'coppice_watcher_members{instance="well"}', values: 5x90 }
       - { series: 'coppice_watcher_members{instance="ill"}', values: 5x90 }
       - { series: 'coppice_watcher_vouching_members{instance="well"}', values: 5x90 }
@@ -199,4 +203,4 @@ tests:
           - { labels: '{alertname="CoppiceBridgeFilling"}', value: 1 }
       - expr: count by (instance) (ALERTS{alertstate="firing"})
         eval_time: 90m
-        exp_samples: [{ labels: '{instance="ill"}', value: 8 }]
+        exp_samples: [{ labels: '{instance="ill"}', value: 9 }, { labels: '{instance="lost"}', value: 1 }]

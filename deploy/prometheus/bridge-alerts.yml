@@ -9,13 +9,24 @@ groups:
         annotations:
           summary: '{{ $labels.instance }} has found a false balance sheet. Freeze the bridge within its dispute period.'
 
-      # Thieves who hold a majority vouch for their own sheet, and the honest members fall silent.
-      - alert: CoppiceSheetNotVouched
-        expr: coppice_watcher_vouching_members < coppice_watcher_members unless coppice_watcher_frozen == 1
+      # No minority's fault raises this. A node that starts may lack the sheet for some seconds.
+      - alert: CoppiceUnseenSheet
+        expr: coppice_watcher_unseen_sheet == 1 unless coppice_watcher_frozen == 1
         for: 30s
         labels: { severity: page }
         annotations:
-          summary: A member does not vouch for the latest balance sheet. Ask its operator whether it is only down.
+          summary: No running member has seen the latest balance sheet. Freeze the bridge within its dispute period, unless its signers return and every member vouches.
+
+      # Thieves who hold a majority may vouch for their own sheet, and shut the honest members out. That
+      # looks exactly like a minority that is cut off.
+      - alert: CoppiceSheetNotVouched
+        expr: |
+          (coppice_watcher_vouching_members < coppice_watcher_members or coppice_watcher_knows_committee == 0)
+            unless coppice_watcher_frozen == 1
+        for: 30s
+        labels: { severity: page }
+        annotations:
+          summary: A member does not vouch for the latest balance sheet. Ask its operator whether it is only down, and see that it vouches within the dispute period.
 
       - alert: CoppiceWatcherBlind
         expr: up{job="coppice-watcher"} == 0 or coppice_watcher_working == 0 or coppice_watcher_block_age_seconds > 600

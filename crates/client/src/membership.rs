@@ -37,10 +37,10 @@ impl Client {
         Ok(self.transport.ask_each(|stub| checked_membership(stub, &genesis, true)).await)
     }
 
-    /// Learns the present coordinators from any that answers, and forgets those who have left.
-    pub async fn discover(&self) -> Result<(), Error> {
-        self.take_in(&self.local_membership().await?);
-        Ok(())
+    /// Learns the present coordinators from any that answers, and forgets those who have left. It gives
+    /// that answer.
+    pub async fn discover(&self) -> Result<Membership, Error> {
+        self.local_membership().await.inspect(|membership| self.take_in(membership))
     }
 
     fn take_in(&self, membership: &Membership) {

@@ -33,10 +33,17 @@ impl Observer {
     }
 
     /// The same at the finalized block, with as many inflows after the `credited` as fit a sighting.
+    ///
+    /// A false node may show a false state under a true block's hash. So whoever repeats what it has read
+    /// must read it `afresh`, or the lie would outlast the node.
     pub async fn finalized(
         &self,
         credited: u64,
+        afresh: bool,
     ) -> Result<Option<(ContractState, Vec<Inflow>)>, Error> {
+        if afresh {
+            *self.finalized.lock().await = None;
+        }
         let block = self.reader.chain().finalized().await?;
         let Some(state) = self.state(block, &self.finalized).await? else { return Ok(None) };
         let last = state.inflow_count.min(credited + Sighting::MAX_INFLOWS as u64);

@@ -84,6 +84,7 @@ impl Ethereum for EthereumNode {
     async fn finalized(
         &self,
         credited: u64,
+        _afresh: bool,
     ) -> Result<Option<(ContractState, Vec<Inflow>)>, String> {
         let (state, contract) = self.read(true).await?;
         Ok(Some((state, contract.inflows_after(credited))))

@@ -56,10 +56,11 @@ impl Scene {
         self.deposits.push(deposit);
         let short_hash = BalanceSheet::first(self.genesis.id().0).short_hash();
         let posted = PostedSheet { number: 0, short_hash, time: 0 };
-        for coordinator in [1, 2].map(|it| Address([it; 20])) {
-            let (serial, inflows) = (number - 1, [deposit].into());
-            let seen = Sighting { coordinator, serial, time, inflows, posted, is_frozen: false };
-            self.apply(Command::Sighting(seen));
+        for coordinator in [1, 2, 1, 2].map(|it| Address([it; 20])) {
+            let (bridge, state) =
+                (self.market.bridge().unwrap(), ContractState { time, posted, is_frozen: false });
+            let seen = bridge.sighting_by(coordinator, state, vec![deposit]);
+            self.apply(Command::Sighting(Sighting { read_after: Some(bridge.moment()), ..seen }));
         }
     }
 

@@ -71,30 +71,38 @@ impl ChainFollower {
     }
 
     async fn weigh(&self, Evidence { posted, is_recent }: Evidence) -> Option<Bar> {
-        let lacks_sheet = async || {
-            matches!(self.compare(posted).await, ChainComparison::Ahead | ChainComparison::Differs)
-        };
-        if lacks_sheet().await {
-            match self.replica.bar() {
-                Some(Bar::Contradicted(_)) => return Some(Bar::Contradicted(posted)),
-                None if self.replica.is_in_service() => {}
-                _ => self.replica.set_bar(Some(Bar::Lacks(posted.number))),
-            }
-            // A sheet is signed only after its commit, so a true market has it after a barrier.
-            let has_caught_up =
-                matches!(timeout(CATCHING_UP, self.log.barrier()).await, Ok(Ok(())));
-            if lacks_sheet().await {
-                if !has_caught_up {
-                    return Some(Bar::Lacks(posted.number));
-                }
+        if let Some(bar) = self.find_lack(posted).await {
+            if matches!(bar, Bar::Contradicted(_)) {
                 self.log.consensus.set_cross_checked(false);
-                return Some(Bar::Contradicted(posted));
             }
+            return Some(bar);
         }
         if is_recent {
             self.log.consensus.set_cross_checked(true);
         }
         None
+    }
+
+    /// Each finding stands on its own, since a node that was once contradicted may now only be cut off.
+    async fn find_lack(&self, posted: PostedSheet) -> Option<Bar> {
+        let judge = async |has_caught_up| match self.compare(posted).await {
+            ChainComparison::Agrees | ChainComparison::Behind => None,
+            // Both sheets are committed, so this waits for no majority, which may be the thieves.
+            ChainComparison::Differs if self.replica.is_pending_sheet_sure() => {
+                Some(Bar::Contradicted(posted))
+            }
+            _ if has_caught_up => Some(Bar::Contradicted(posted)),
+            _ => Some(Bar::Lacks(posted.number)),
+        };
+        let lack = match judge(false).await {
+            Some(lack @ Bar::Lacks(_)) => lack,
+            certain => return certain,
+        };
+        if !self.replica.is_in_service() && self.replica.bar() != Some(Bar::Contradicted(posted)) {
+            self.replica.set_bar(Some(lack));
+        }
+        // A sheet is signed only after its commit, so a true market has it after a barrier.
+        judge(matches!(timeout(CATCHING_UP, self.log.barrier()).await, Ok(Ok(())))).await
     }
 
     async fn compare(&self, posted: PostedSheet) -> ChainComparison {

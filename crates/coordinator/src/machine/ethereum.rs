@@ -11,9 +11,11 @@ pub trait Ethereum: Send + Sync {
     async fn latest(&self) -> Result<Option<ContractState>, String>;
 
     /// The same at the finalized block, with as many inflows after the `credited` as fit a sighting.
+    /// Unless it is to read `afresh`, it may recall a block that it has read before.
     async fn finalized(
         &self,
         credited: u64,
+        afresh: bool,
     ) -> Result<Option<(ContractState, Vec<Inflow>)>, String>;
 }
 
@@ -26,7 +28,8 @@ impl Ethereum for Observer {
     async fn finalized(
         &self,
         credited: u64,
+        afresh: bool,
     ) -> Result<Option<(ContractState, Vec<Inflow>)>, String> {
-        Observer::finalized(self, credited).await.map_err(|it| it.to_string())
+        Observer::finalized(self, credited, afresh).await.map_err(|it| it.to_string())
     }
 }

@@ -1,6 +1,8 @@
 //! What this node has last heard of the bridge's contract, and whether that keeps it out of service.
 
-use coppice_market::{Bridge, PostedSheet};
+use std::iter::once;
+
+use coppice_market::{BalanceSheet, Bridge, PostedSheet};
 
 use super::Replica;
 
@@ -35,7 +37,7 @@ pub(crate) enum Bar {
          resume or rollback lets a network go on from before that sheet"
     )]
     Lacks(u64),
-    /// The same, after it has caught up.
+    /// It has committed another sheet under that number, or has just caught up and has none.
     #[error(
         "the bridge's sheet {} is not this network's, so it serves nothing, whatever --trust-disk, \
          resume or rollback say. Check its Ethereum node. If that is true, the network was restored \
@@ -71,12 +73,27 @@ impl Replica {
         let _ = self.bar.subscribe().wait_for(Option::is_none).await;
     }
 
-    /// The sheet that contradicts it. It then gives no other answer, so this is how a watcher hears of one.
-    pub(crate) fn denied_sheet(&self) -> Option<[u8; 27]> {
-        match self.bar()? {
-            Bar::Contradicted(posted) => Some(posted.short_hash),
-            Bar::Unchecked | Bar::Lacks(_) => None,
-        }
+    /// The sheets that it has committed, and the one that contradicts it. They need no majority, since
+    /// that is what a watcher holds to account.
+    pub(crate) fn testify(&self) -> (Vec<BalanceSheet>, Option<PostedSheet>) {
+        let is_pending_sure = self.is_pending_sheet_sure();
+        let own = |bridge: &Bridge| {
+            let pending = bridge.pending_sheet().filter(|_| is_pending_sure).map(|it| it.sheet);
+            Vec::from_iter(once(bridge.settled_sheet()).chain(pending))
+        };
+        let sheets = self.market().bridge().map(own).unwrap_or_default();
+        let denied = match self.bar() {
+            Some(Bar::Contradicted(posted)) => Some(posted),
+            Some(Bar::Unchecked | Bar::Lacks(_)) | None => None,
+        };
+        // A false Ethereum node may show a true sheet under another number.
+        let denied = denied.filter(|it| !sheets.iter().any(|own| own.vouches_for(it.short_hash)));
+        (sheets, denied)
+    }
+
+    /// A change that it has missed may be a rollback, which has given that sheet up.
+    pub(crate) fn is_pending_sheet_sure(&self) -> bool {
+        self.lacked_change().is_none()
     }
 
     /// Why it cannot read Ethereum, and why the contract keeps it from serving.

@@ -6,7 +6,9 @@ use std::time::Duration;
 
 use coppice_chain_model::Chain;
 use coppice_client::Client;
-use coppice_market::{Amount, BatchRecord, Bridge, BridgeContract, Instruction, Order};
+use coppice_market::{
+    Amount, BalanceSheet, BatchRecord, Bridge, BridgeContract, Instruction, Order,
+};
 use coppice_proof::{Address, BatchId, Sequence, StandInSettings, Work};
 use coppice_protocol::{ApiError, FinalityQuery, GenesisFile, Key};
 use coppice_telemetry::Monitored;
@@ -270,6 +272,72 @@ async fn a_false_ethereum_node_stops_only_its_own_coordinator_and_only_while_it_
     stage.cash_out_through(0).await.unwrap();
     stage.set_ethereum(&[2], Condition::Sound);
     stage.until_these_serve(&THREE).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn members_that_are_misled_in_turn_believe_nothing_however_each_turn_ends() {
+    use Condition::*;
+    let stage = Stage::bridged(3).await;
+    stage.until_settled(stage.post_sheet().await).await;
+    for lie in [Inventing(key(50).address()), Freezing, Misdating(u64::MAX)] {
+        for after in [Refusing, Hanging, Sound] {
+            for node in [0, 1, 0, 1, 2, 0] {
+                stage.set_ethereum(&[node], lie);
+                sleep(Duration::from_secs(4)).await;
+                stage.set_ethereum(&[node], after);
+            }
+            stage.set_ethereum(&THREE, Sound);
+            sleep(Duration::from_secs(3)).await;
+            let view = stage.nodes[0].reads.bridge().await.unwrap();
+            let believed = (view.deposit_count, view.is_frozen, view.pending);
+            assert_eq!(believed, (1, false, None), "{lie:?}, and then {after:?}");
+        }
+    }
+    stage.deposit(key(50).address()).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_member_that_is_cut_off_while_it_is_misled_adds_nothing_to_the_next() {
+    let stage = Stage::bridged(3).await;
+    stage.set_ethereum(&[2], Condition::Freezing);
+    sleep(Duration::from_secs(4)).await;
+    stage.all_behave(&[2], CutOff);
+    stage.set_ethereum(&[1], Condition::Freezing);
+    sleep(A_WHILE).await;
+    stage.cash_out_through(0).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_member_denies_a_sheet_in_place_of_its_own_though_its_signers_are_off() {
+    let stage = Stage::bridged(3).await;
+    let relay = stage.relay();
+    let signed = eventually("a sheet", async || relay.pending_sheet().await.unwrap()).await;
+    let (own, parts) = (signed.sheet, relay.sheet_parts(&signed.sheet).await.unwrap());
+    stage.all_behave(&[1, 2], CutOff);
+    let (other, all) = (BalanceSheet { entry_count: 77, ..own }, &signed.committee);
+    stage.chain().mine(0).post_signed(other, parts, all, all).unwrap();
+    sleep(A_WHILE).await;
+    let status = stage.nodes[0].status();
+    assert_eq!((status.denied_sheet, status.denied_number), (Some(other.short_hash()), Some(1)));
+    assert_eq!(status.sheets.last(), Some(&own));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_member_that_is_misled_and_then_cut_off_denies_no_true_sheet() {
+    let stage = Stage::bridged(3).await;
+    stage.until_settled(stage.post_sheet().await).await;
+    stage.set_ethereum(&[2], Condition::Forging);
+    stage.assert_barred(&[2], "Check its Ethereum node").await;
+    assert_eq!(stage.nodes[2].status().denied_sheet, None, "the forgery has a true sheet's hash");
+
+    stage.all_behave(&[2], CutOff);
+    for _ in 0..2 {
+        stage.chain().mine(Bridge::SHEET_INTERVAL);
+        stage.until_settled(stage.post_sheet().await).await;
+    }
+    stage.set_ethereum(&[2], Condition::Sound);
+    stage.assert_barred(&[2], "serves only once it has caught up").await;
+    assert_eq!(stage.nodes[2].status().denied_sheet, None);
 }
 
 #[tokio::test(start_paused = true)]

@@ -130,6 +130,8 @@ impl Holding {
 }
 
 impl BalanceSheet {
+    pub(super) const INTERVAL: u64 = 3_600;
+
     /// The sheet with which the contract of this `network` is deployed.
     pub fn first(network: Digest) -> BalanceSheet {
         BalanceSheet {
@@ -164,6 +166,11 @@ impl BalanceSheet {
     /// The part of its hash that the contract stores.
     pub fn short_hash(&self) -> [u8; 27] {
         *self.hash().word().first_chunk().expect("a hash has 32 bytes")
+    }
+
+    /// Whether that is its own short hash, or its parent's.
+    pub fn vouches_for(&self, short_hash: [u8; 27]) -> bool {
+        self.short_hash() == short_hash || self.previous.word().starts_with(&short_hash)
     }
 }
 

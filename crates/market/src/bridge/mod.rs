@@ -7,7 +7,7 @@
 //! The contract pays an owner up to the total that a sheet says it has cashed out, and after a freeze also
 //! what it held. That is sound because of three invariants:
 //!
-//! - Money is minted only for the contract's next inflow, once a quorum has seen it finalized.
+//! - Money is minted only for the contract's next inflow, once a quorum has seen it finalized at one moment.
 //! - The holdings add up to what was minted, and each sheet has them as they were after one command.
 //! - What an owner has cashed out never falls.
 //!
@@ -15,7 +15,7 @@
 //!
 //! | the contract's | here | in |
 //! |---|---|---|
-//! | a deposit, a `Message` | an [`Inflow`] | `inbox`, with the members' [`Sighting`]s |
+//! | a deposit, a `Message` | an [`Inflow`] | `inbox`, by the members' [`Sighting`]s |
 //! | `withdrawn` | cashed out | [`Instruction::CashOut`](crate::Instruction::CashOut) |
 //! | an `Account`, a leaf | a [`Holding`] | `holdings` |
 //! | a `Checkpoint` | a [`BalanceSheet`] | `sheets`, and `published` for those who read the chain |
@@ -27,6 +27,7 @@ mod inbox;
 mod merkle;
 mod published;
 mod sheets;
+mod sighting;
 mod view;
 
 use std::collections::BTreeSet;
@@ -41,10 +42,10 @@ pub use self::founding::BridgeFounding;
 pub use self::holdings::DEAD_ADDRESS;
 use self::holdings::Holdings;
 use self::inbox::Inbox;
-pub use self::inbox::{ContractState, PostedSheet, Sighting};
 pub use self::published::{PublishedHoldings, SheetFlaw};
 use self::sheets::Sheets;
 pub use self::sheets::{ChainComparison, PendingSheet};
+pub use self::sighting::{ContractState, PostedSheet, Sighting};
 pub use self::view::{BridgeView, MemberSighting};
 use crate::ledger::Ledger;
 use crate::rollup::Rollups;
@@ -63,7 +64,7 @@ pub struct Bridge {
 
 impl Bridge {
     /// From one sheet to the next, in seconds of Ethereum's time.
-    pub const SHEET_INTERVAL: u64 = 3_600;
+    pub const SHEET_INTERVAL: u64 = BalanceSheet::INTERVAL;
 
     /// The contract.
     pub fn contract(&self) -> BridgeContract {
@@ -90,17 +91,39 @@ impl Bridge {
         self.inbox.next_serial(member)
     }
 
-    /// What a `member` must say of a finalized block that has these next `inflows`, unless it has said so.
-    pub fn news_from(
+    /// The present place in the log, as sightings count it.
+    pub fn moment(&self) -> u64 {
+        self.inbox.moment
+    }
+
+    /// What a `member` says of a finalized block that has these next `inflows`, if it takes back all
+    /// that it said before.
+    pub fn sighting_by(
         &self,
         member: Address,
         ContractState { time, posted, is_frozen }: ContractState,
         inflows: Vec<Inflow>,
-    ) -> Option<Sighting> {
+    ) -> Sighting {
         let inflows = inflows.into_iter().filter(|it| it.number > self.inbox.count).collect();
-        let (last, serial) = (self.sighting_of(member), self.next_sighting(member));
-        let sighting = Sighting { coordinator: member, serial, time, inflows, posted, is_frozen };
-        last.is_none_or(|last| Sighting { serial, ..last.clone() } != sighting).then_some(sighting)
+        let (coordinator, serial) = (member, self.next_sighting(member));
+        Sighting { coordinator, serial, read_after: None, time, inflows, posted, is_frozen }
+    }
+
+    /// Whether it shows anything else than its signer's last one.
+    pub fn is_news(&self, sighting: &Sighting) -> bool {
+        let Sighting { coordinator, serial, read_after, .. } = *sighting;
+        let last = self.sighting_of(coordinator).cloned();
+        last.is_none_or(|last| Sighting { serial, read_after, ..last } != *sighting)
+    }
+
+    /// Whether the market would act on a `member`'s last sighting, if a quorum said the same at once. For
+    /// so long the member must read the chain again and again, and say what it finds.
+    pub fn awaits_repeat(&self, member: Address, membership: &Membership) -> bool {
+        let Some(it) = self.sighting_of(member).filter(|_| !self.is_frozen) else { return false };
+        let turns_sheet = self.sheets.is_last_cut(it.posted)
+            && (it.posted.number > self.sheets.settled.number
+                || self.is_sheet_due(it.posted, it.time, membership));
+        it.is_frozen || !it.inflows.is_empty() || turns_sheet
     }
 
     /// Those whose signatures the contract takes, if its `latest` sheet is this. They change when a
@@ -184,7 +207,7 @@ impl Bridge {
     /// Forgets those who have left, and heeds a freeze.
     pub(crate) fn review_sightings(&mut self, membership: &Membership) {
         self.inbox.forget_all_but(|member| membership.is_enrolled(member));
-        self.is_frozen |= self.inbox.agreed(&membership.quorum(), |it| it.is_frozen) == Some(true);
+        self.is_frozen |= matches!(self.inbox.state(&membership.quorum()), Some((_, true)));
     }
 
     /// The caller must credit it. After a freeze there is none, since the contract refunds those.
@@ -195,16 +218,20 @@ impl Bridge {
     /// Settles the pending sheet if a quorum has seen it, and cuts the next if that is due.
     pub(crate) fn turn_sheet(&mut self, membership: &Membership, entry_count: u64) {
         let quorum = membership.quorum();
-        let Some(posted) = self.inbox.agreed(&quorum, |it| it.posted) else { return };
+        let Some((posted, _)) = self.inbox.state(&quorum) else { return };
         if !self.sheets.settle(posted) || self.is_frozen {
             return;
         }
         // False members can pull the quorum's time below the least that the contract takes.
         let time = self.inbox.time(&quorum).max(posted.time);
-        if time - posted.time >= Self::SHEET_INTERVAL || self.awaits_rotation(membership) {
+        if self.is_sheet_due(posted, time, membership) {
             let (inflows, changes) = ((self.inbox.count, self.inbox.hash), self.holdings.cut());
             self.sheets.cut(time, inflows, entry_count, changes, next_committee(membership));
         }
+    }
+
+    fn is_sheet_due(&self, posted: PostedSheet, time: u64, membership: &Membership) -> bool {
+        posted.is_outdated_at(time) || self.awaits_rotation(membership)
     }
 
     pub(crate) fn is_hashing(&self) -> bool {

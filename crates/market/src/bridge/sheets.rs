@@ -124,15 +124,19 @@ impl Sheets {
         }
     }
 
+    /// Whether it is this market's, which has cut no later one.
+    pub(super) fn is_last_cut(&self, posted: PostedSheet) -> bool {
+        self.compare(posted) == ChainComparison::Agrees
+            && self.pending.as_ref().is_none_or(|it| it.sheet.number == posted.number)
+    }
+
     /// Notes that a quorum has seen this sheet finalized, and says whether the next may follow it.
     pub(super) fn settle(&mut self, posted: PostedSheet) -> bool {
-        if self.compare(posted) != ChainComparison::Agrees {
-            return false;
-        }
-        if let Some(pending) = self.pending.take_if(|it| it.sheet.number == posted.number) {
+        let is_last_cut = self.is_last_cut(posted);
+        if let Some(pending) = self.pending.take_if(|_| is_last_cut) {
             (self.settled, self.committee) = (pending.sheet, pending.next_committee);
         }
-        self.pending.is_none()
+        is_last_cut
     }
 
     /// Begins the next sheet, from the `changes` that the first `entry_count` entries have made.

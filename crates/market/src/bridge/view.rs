@@ -21,7 +21,7 @@ pub struct BridgeView {
     pub is_frozen: bool,
     /// Whether a change of members waits until a sheet that names the new ones has settled.
     pub awaits_rotation: bool,
-    /// A time that a quorum has seen finalized, or zero.
+    /// A time that a quorum's latest sightings have reached, or zero.
     pub time: u64,
     /// The members, and those on their way in.
     pub sightings: Vec<MemberSighting>,
@@ -50,7 +50,7 @@ impl Bridge {
             pending: self.pending_sheet().map(|it| it.sheet),
             is_frozen: self.is_frozen,
             awaits_rotation: self.awaits_rotation(membership),
-            time: self.inbox.time(&membership.quorum()),
+            time: membership.quorum().reached(|it| sighting(it).time.unwrap_or(0)),
             sightings: membership.enrolled().map(|it| sighting(it.address)).collect(),
         }
     }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use coppice_ethereum::Poster;
 use coppice_market::{Amount, BalanceSheet, Holding, SheetPart, committee_hash};
-use coppice_proof::{Address, Keccak};
+use coppice_proof::{Address, Digest, Keccak};
 use coppice_protocol::SignedSheet;
 use coppice_relay::{Error, Relay, Sheets, Testimony, Witnesses};
 use parking_lot::Mutex;
@@ -29,9 +29,9 @@ pub(crate) struct Desk(pub(crate) Arc<Mutex<Option<Offered>>>);
 
 type Offered = (SignedSheet, Vec<SheetPart>);
 
-/// Each member's sheet, unless it is silent.
+/// What each member says.
 #[derive(Clone, Default)]
-pub(crate) struct Members(pub(crate) Arc<Mutex<BTreeMap<&'static str, Option<BalanceSheet>>>>);
+pub(crate) struct Members(Arc<Mutex<BTreeMap<&'static str, Testimony>>>);
 
 impl Books {
     pub(crate) fn new() -> Self {
@@ -142,13 +142,19 @@ impl Sheets for Desk {
     }
 }
 
+impl Members {
+    pub(crate) fn say(&self, names: &[&'static str], testimony: &Testimony) {
+        self.0.lock().extend(names.iter().map(|name| (*name, testimony.clone())));
+    }
+}
+
 impl Witnesses for Members {
-    async fn testimonies(&self) -> Vec<(String, Testimony)> {
-        let word = |sheet| match sheet {
-            Some(sheet) => Testimony::Sheets(vec![sheet]),
-            None => Testimony::Absent("it is down".into()),
-        };
-        self.0.lock().iter().map(|(name, sheet)| (name.to_string(), word(*sheet))).collect()
+    async fn find(&self, _: Keccak) -> bool {
+        true
+    }
+
+    async fn testimonies(&self, _: Digest) -> Vec<(String, Testimony)> {
+        self.0.lock().iter().map(|(name, it)| (name.to_string(), it.clone())).collect()
     }
 }
 

@@ -50,7 +50,8 @@ fn true_sighting() -> Sighting {
     let inflow =
         Inflow { number: 1, previous: Keccak::ZERO, account: coordinator, amount: Amount(5), time };
     let posted = PostedSheet { number: 0, short_hash: [1; 27], time };
-    Sighting { coordinator, serial: 3, time, inflows: [inflow].into(), posted, is_frozen: false }
+    let (read_after, inflows) = (Some(7), [inflow].into());
+    Sighting { coordinator, serial: 3, read_after, time, inflows, posted, is_frozen: false }
 }
 
 /// A snapshot's checksum vouches for its meaning, so only reading and saving it are tried here.

@@ -87,7 +87,7 @@ impl Bridged {
 
     fn lie(&mut self, dice: &mut Dice) {
         let bridge = self.bridge();
-        let (kind, edge, to) = (dice.below(6), dice.edge(), anyone(dice));
+        let (kind, edge, to) = (dice.below(7), dice.edge(), anyone(dice));
         let (pending, number) =
             (bridge.pending_sheet().map(|it| it.sheet), bridge.inflow_count() + 1);
         let previous = self.chain.head().inbox.last().map(Inflow::hash);
@@ -105,18 +105,19 @@ impl Bridged {
                         Inflow { number, previous, account: to, amount: Amount(edge), time: 0 };
                     sighting.inflows.push_front(inflow);
                 }
+                (5, ..) => sighting.read_after = Some(edge),
                 _ => sighting.posted.number = edge,
             }
         });
     }
 
     fn sight(&mut self, members: Vec<Address>, falsify: impl Fn(&mut Sighting)) {
-        for coordinator in members {
+        // A word counts only once it has been repeated.
+        for (place, coordinator) in members.repeat(2).into_iter().enumerate() {
             let (bridge, block) = (self.bridge(), self.chain.head());
-            let (ContractState { time, posted, is_frozen }, serial) =
-                (block.state(), bridge.next_sighting(coordinator));
-            let inflows = block.inflows_after(bridge.inflow_count()).into();
-            let mut sighting = Sighting { coordinator, serial, time, inflows, posted, is_frozen };
+            let inflows = block.inflows_after(bridge.inflow_count());
+            let mut sighting = bridge.sighting_by(coordinator, block.state(), inflows);
+            sighting.read_after = (place > 0).then_some(bridge.moment());
             falsify(&mut sighting);
             self.clients.referee.apply(Command::Sighting(sighting));
         }

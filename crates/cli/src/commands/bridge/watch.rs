@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use coppice_protocol::NetworkId;
-use coppice_relay::{Findings, Watcher, Word};
+use coppice_relay::{Findings, Watcher};
 use serde_json::json;
 use tokio::time::sleep;
 
@@ -16,6 +16,8 @@ use crate::runtime::{StopSignals, ignore_hangups};
 use crate::time::now;
 
 const LOOK_INTERVAL: Duration = Duration::from_secs(2);
+
+const NO_COMMITTEE: &str = "no URL has led to the members whom the bridge names";
 
 const EXAMPLES: &str = "\
 It rebuilds each posted balance sheet from the chain's logs, adds it up, and asks every member whether
@@ -76,24 +78,28 @@ fn conclude(findings: &Findings, output: Output) -> Outcome {
     if let Some(alarm) = findings.alarm() {
         return Err(Failure::new(Exit::Failed, "false_sheet", alarm));
     }
-    let silent = findings.members.iter().filter_map(|(url, word)| match word {
-        Word::Silent(reason) => Some(format!("{url} does not vouch: {reason}")),
-        Word::Vouches | Word::Denies => None,
-    });
-    match Vec::from_iter(silent).join("\n") {
-        silent if silent.is_empty() => Ok(()),
-        silent => Err(Failure::new(Exit::Failed, "not_vouched", silent)),
+    if let Some(alarm) = findings.unseen() {
+        return Err(Failure::new(Exit::Failed, "unseen_sheet", alarm));
+    }
+    let members = findings.members.iter();
+    let silent =
+        members.filter_map(|(url, word)| Some(format!("{url} does not vouch: {}", word.doubt()?)));
+    let strangers = (!findings.knows_committee).then(|| NO_COMMITTEE.into());
+    match Vec::from_iter(silent.chain(strangers)).join("\n") {
+        doubts if doubts.is_empty() => Ok(()),
+        doubts => Err(Failure::new(Exit::Failed, "not_vouched", doubts)),
     }
 }
 
 fn describe(findings: &Findings) -> String {
     let (number, all) = (findings.state.posted.number, findings.members.len());
-    let text = match findings.alarm() {
+    let vouching = findings.vouching();
+    let calm =
+        format!("balance sheet {number} adds up, and {vouching} of {all} members vouch for it");
+    let text = match findings.alarm().or(findings.unseen()) {
         Some(alarm) => format!("ALARM: {alarm}"),
-        None => format!(
-            "balance sheet {number} adds up, and {} of {all} members vouch for it",
-            findings.vouching()
-        ),
+        None if findings.knows_committee => calm,
+        None => format!("{calm}, but {NO_COMMITTEE}"),
     };
     if findings.state.is_frozen { format!("{text}. The bridge is frozen") } else { text }
 }
@@ -102,6 +108,8 @@ fn report(findings: &Findings) -> serde_json::Value {
     json!({
         "sheet": findings.state.posted.number,
         "alarm": findings.alarm(),
+        "unseen": findings.unseen(),
+        "knows_committee": findings.knows_committee,
         "members": findings.members.len(),
         "vouching": findings.vouching(),
         "frozen": findings.state.is_frozen,
@@ -117,6 +125,16 @@ fn measure(findings: &Findings) -> Vec<Gauge> {
             "false_sheet",
             "A sheet is false, by the chain or by a member",
             findings.alarm().is_some().into(),
+        ),
+        (
+            "unseen_sheet",
+            "Members run, and none has seen the latest sheet",
+            findings.unseen().is_some().into(),
+        ),
+        (
+            "knows_committee",
+            "The members that were asked are those whom the bridge names",
+            findings.knows_committee.into(),
         ),
         ("members", "The members that were asked", members.len() as f64),
         ("vouching_members", "Those who vouch for the latest sheet", findings.vouching() as f64),

@@ -9,9 +9,9 @@ use crate::user::{UNREACHABLE, eventually};
 
 const SIZE: u16 = 3;
 
-/// Posts a sheet that changes no holding, so that the chain alone shows nothing wrong with it.
-fn post_a_false_sheet(network: &Bridged) {
-    let (client, bridge, contract) = (network.client(), &network.bridge, network.bridge.contract());
+/// It changes no holding, so that the chain alone shows nothing wrong with it.
+fn sign_a_false_sheet(network: &Bridged) -> SignedSheet {
+    let (client, contract) = (network.client(), network.bridge.contract());
     let load = |node| network.site.founder.path(&format!("node-{node}/key.json"));
     let keys = [0, 1].map(|node| keystore::load(&load(node), "sesame").unwrap());
     network.wait(async {
@@ -20,9 +20,14 @@ fn post_a_false_sheet(network: &Bridged) {
             coppice_testbed::eventually("a pending sheet", pending).await;
         let sheet = BalanceSheet { entry_count: sheet.entry_count + 1, ..sheet };
         let signatures = keys.iter().map(|it| (it.address(), it.sign_sheet(&contract, &sheet)));
-        let signed = SignedSheet { sheet, committee, signatures: signatures.collect() };
-        let chain = &network.site.chain;
-        let post = bridge.next_to_post(&signed, &[], chain.chain().latest().await.unwrap()).await;
+        SignedSheet { sheet, committee, signatures: signatures.collect() }
+    })
+}
+
+fn post(network: &Bridged, signed: &SignedSheet) {
+    let (bridge, chain) = (&network.bridge, &network.site.chain);
+    network.wait(async {
+        let post = bridge.next_to_post(signed, &[], chain.chain().latest().await.unwrap()).await;
         Poster::new(chain.chain(), chain.key(0).await.unwrap()).send(post.unwrap()).await.unwrap();
     });
 }
@@ -36,13 +41,31 @@ fn a_watcher_that_knows_one_member_asks_all_and_hears_those_whom_a_false_sheet_h
     let says = |text| String::from_utf8(guardian.attempt(&watch).stdout).unwrap().contains(text);
     eventually("all vouch", || says("3 of 3 members vouch"));
 
-    post_a_false_sheet(&network);
+    post(&network, &sign_a_false_sheet(&network));
     let client = network.client();
     eventually("every member has stopped", || {
         let statuses = network.wait(client.node_statuses());
         let reasons = statuses.into_iter().filter_map(|(_, it)| it.ok()?.ethereum);
         reasons.filter(|it| it.contains("is not this network's")).count() == usize::from(SIZE)
     });
+    eventually("the alarm", || says("ALARM: balance sheet 1 is not"));
+}
+
+#[test]
+fn thieves_who_switch_their_nodes_off_raise_the_alarm_all_the_same() {
+    let Some(mut network) = Bridged::start_without_a_relay(SIZE) else { return };
+    let (client, honest) = (network.client(), network.site.urls(2..3));
+    let statuses = |network: &Bridged| network.wait(client.node_statuses());
+    eventually("every member has the pending sheet", || {
+        statuses(&network).iter().all(|(_, it)| it.as_ref().is_ok_and(|it| it.sheets.len() == 2))
+    });
+    let sheet = sign_a_false_sheet(&network);
+    network.nodes.retain(|&node, _| node == 2);
+    post(&network, &sheet);
+
+    let (guardian, bridge) = (&network.site.founder, network.bridge.contract().address);
+    let watch = format!("coppice bridge watch --once --bridge {bridge} --rpc-url {honest}");
+    let says = |text| String::from_utf8(guardian.attempt(&watch).stdout).unwrap().contains(text);
     eventually("the alarm", || says("ALARM: balance sheet 1 is not"));
 }
 

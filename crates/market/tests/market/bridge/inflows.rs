@@ -58,13 +58,16 @@ fn the_third_of_five_members_credits_an_inflow_and_no_repeat_credits_it_again() 
     let first = COORDINATORS.map(|it| scene.sighting(it, 1));
     for (count, sighting) in (1..).zip(first.clone()) {
         scene.say(sighting);
+        scene.all_repeat();
         assert_eq!(minted(&scene), if count < 3 { 0 } else { 50 });
     }
     for sighting in first {
         let answer = scene.world.apply(Command::Sighting(sighting.clone()));
-        assert_eq!(answer, Err(Refusal::StaleSighting { expected: 1 }));
-        scene.say(Sighting { serial: 1, ..sighting });
+        let expected = scene.bridge().next_sighting(sighting.coordinator);
+        assert_eq!(answer, Err(Refusal::StaleSighting { expected }));
+        scene.say(Sighting { serial: expected, ..sighting });
     }
+    scene.all_repeat();
     assert_eq!((minted(&scene), scene.world.market.account(ADA).balance), (50, Amount(50)));
 }
 
@@ -74,6 +77,8 @@ fn a_stranger_says_nothing_and_a_member_no_more_than_the_limit() {
     let mut long = scene.sighting(COORDINATORS[0], 1);
     long.inflows = [long.inflows[0]; Sighting::MAX_INFLOWS + 1].into();
     assert_eq!(refused(scene.world.apply(Command::Sighting(long))), RefusalCode::OutOfRange);
+    let early = Sighting { read_after: Some(1), ..scene.sighting(COORDINATORS[0], 1) };
+    assert_eq!(refused(scene.world.apply(Command::Sighting(early))), RefusalCode::OutOfRange);
     let strangers = Command::Sighting(scene.sighting(STRANGER, 1));
     assert_eq!(scene.world.apply(strangers), Err(Refusal::NotCoordinator(STRANGER)));
 }
@@ -89,6 +94,7 @@ fn even_a_false_majority_cannot_skip_an_inflow_leave_their_chain_or_overdraw_the
             lie(&mut sighting.inflows[1]);
             scene.say(sighting);
         }
+        scene.all_repeat();
         assert_eq!(minted(&scene), 50);
         scene.catch_up();
         assert_eq!(minted(&scene), 57);
@@ -127,6 +133,7 @@ fn a_freeze_ends_credits_orders_batches_and_sheets_for_good() {
     COORDINATORS.iter().for_each(|&it| {
         scene.say(Sighting { is_frozen: false, ..scene.sighting(it, scene.chain.finalized) })
     });
+    scene.all_repeat();
 
     assert_eq!(minted(&scene), 3 * FUNDS.0);
     assert!(scene.bridge().is_frozen() && scene.bridge().pending_sheet().is_none());

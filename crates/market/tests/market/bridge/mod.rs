@@ -2,6 +2,7 @@
 
 mod inflows;
 mod leaving;
+mod misled;
 mod sheets;
 mod solvency;
 mod vectors;
@@ -89,6 +90,7 @@ impl Bridged {
         Sighting {
             coordinator,
             serial: self.bridge().next_sighting(coordinator),
+            read_after: Some(self.bridge().moment()),
             time: contract.now,
             inflows: contract.inflows_after(self.bridge().inflow_count()).into(),
             posted: contract.posted(),
@@ -100,8 +102,29 @@ impl Bridged {
         self.world.apply(Command::Sighting(sighting)).unwrap();
     }
 
+    /// Those of these `members` for whom the market waits read their Ethereum nodes again, and find the same.
+    fn repeat(&mut self, members: &[Address]) {
+        for &member in members {
+            let (bridge, known) = (self.bridge(), self.world.market.membership());
+            if bridge.awaits_repeat(member, known) {
+                let (serial, read_after) = (bridge.next_sighting(member), Some(bridge.moment()));
+                self.say(Sighting {
+                    serial,
+                    read_after,
+                    ..bridge.sighting_of(member).unwrap().clone()
+                });
+            }
+        }
+    }
+
+    /// Everybody stands by its last word.
+    fn all_repeat(&mut self) {
+        self.repeat(&self.enrolled());
+    }
+
     fn sight(&mut self, members: &[Address]) {
         members.iter().for_each(|&it| self.say(self.sighting(it, self.chain.finalized)));
+        self.all_repeat();
     }
 
     /// The whole chain is finalized, and every member sees that.
@@ -160,6 +183,7 @@ impl Bridged {
                 self.world.apply(Command::Ready(Readiness { coordinator, serial, stage, time }))?;
             }
         }
+        self.all_repeat();
         Ok(())
     }
 

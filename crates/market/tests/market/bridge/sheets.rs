@@ -97,6 +97,7 @@ fn a_market_that_is_restored_from_before_a_posted_sheet_sees_that_and_nobody_is_
     // Their Ethereum nodes are restored too.
     let unposted = scene.chain.blocks.iter().rposition(|it| it.posted() == first).unwrap();
     COORDINATORS.iter().for_each(|&it| scene.say(scene.sighting(it, unposted)));
+    scene.all_repeat();
     scene.wait(1);
     assert_eq!((compare(&scene), scene.post()), (Differs, Err("NotNext")));
     scene.catch_up();
@@ -111,7 +112,8 @@ fn a_cut_of_twenty_thousand_holdings_takes_256_a_reading_and_ignores_the_payment
     (0..20_000).for_each(|it| contract.deposit(owner(it), STAKE).unwrap());
     while scene.bridge().inflow_count() < 20_000 {
         let before = scene.world.market.supply().next_serial;
-        for sighting in [0, 1, 2].map(|it| scene.sighting(COORDINATORS[it], 1)) {
+        for member in [0, 1, 2, 0, 1, 2].map(|it| COORDINATORS[it]) {
+            let sighting = scene.sighting(member, 1);
             scene.world.market.apply(Command::Sighting(sighting), &mut Vec::new()).unwrap();
         }
         assert_eq!(scene.world.market.supply().next_serial, 20_000.min(before + 256));

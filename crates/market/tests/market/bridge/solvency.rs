@@ -127,6 +127,7 @@ impl Play {
                 self.scene.say(self.scene.sighting(member, block));
             }
         }
+        self.scene.all_repeat();
     }
 
     fn lie(&mut self) {
@@ -151,6 +152,7 @@ impl Play {
             }
             scene.say(lie);
         }
+        scene.all_repeat();
     }
 
     /// The contract takes every pending sheet that it lacks, and that is the ledger's at its point.
