@@ -26,8 +26,7 @@ pub(crate) const PAYEES: [Address; 2] = [Address([240; 20]), Address([241; 20])]
 pub(crate) struct Ethereum {
     pub(crate) chain: Arc<Mutex<Chain>>,
     pub(crate) nodes: Vec<Arc<EthereumNode>>,
-    /// The coordinators whose nodes may lie. A member's last sighting outlasts its lie, so they are the
-    /// same throughout, and a minority of every era.
+    /// The coordinators whose nodes lie together. They are a minority of every era. Any other lies alone.
     pub(crate) liars: Vec<usize>,
     /// The first deposits, which take the place of the opening balances.
     pub(crate) opening: BTreeMap<Address, Amount>,
