@@ -23,6 +23,8 @@ pub enum Condition {
     Hanging,
     /// As if the chain had ended at this block, which was finalized.
     StuckAt(usize),
+    /// As if every later block were empty.
+    ForkedAt(usize),
     /// It calls the latest block finalized.
     Hasty,
     /// With one more inflow, to this account.
@@ -59,7 +61,7 @@ impl EthereumNode {
         let (condition, chain) = (*self.condition.lock(), self.chain.lock());
         let mut contract = match condition {
             Condition::Refusing => return Err("its Ethereum node refuses".into()),
-            Condition::StuckAt(block) => chain.blocks[block].clone(),
+            Condition::StuckAt(block) | Condition::ForkedAt(block) => chain.blocks[block].clone(),
             _ if condition == Condition::Hasty || !wants_finalized => chain.head().clone(),
             _ => chain.blocks[chain.finalized].clone(),
         };
@@ -67,6 +69,7 @@ impl EthereumNode {
         match condition {
             Condition::Inventing(account) => _ = contract.deposit(account, Amount(1_000_000)),
             Condition::Forging => state.posted.number += 1,
+            Condition::ForkedAt(_) => state.time = chain.head().now,
             Condition::Freezing => state.is_frozen = true,
             Condition::Misdating(time) => state.time = time,
             _ => {}

@@ -4,14 +4,15 @@
 //! the same money could be spent here and claimed there. No operator's word overrides this.
 //!
 //! A disk may be old, and so may the Ethereum node that was restored with it. So a node is *cross-checked* only
-//! once a recent block has agreed with its market. That is kept with the watermark: it lasts through restarts
-//! of the process while Ethereum is away, and no restart makes up for its lack.
+//! once a recent block from after its start has agreed with its market: any earlier one may lack a sheet that
+//! was posted before the restore. That is kept with the watermark: it lasts through restarts of the process
+//! while Ethereum is away, and no restart makes up for its lack.
 
 use std::sync::Arc;
 use std::time::Duration;
 
-use coppice_market::{ChainComparison, ContractState, PostedSheet};
-use tokio::time::{sleep, timeout};
+use coppice_market::{ChainComparison, ContractState, PostedSheet, Span, Timestamp};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::{ChainFollower, POLL_INTERVAL, within};
 use crate::replica::{Bar, Evidence};
@@ -51,36 +52,42 @@ impl ChainFollower {
         }
         let age = (self.replica.wall_time().0 / 1_000).saturating_sub(time);
         let is_recent = age < RECENT;
-        self.replica.chain.lock().evidence = Some(Evidence { posted, is_recent });
+        self.replica.chain.lock().evidence = Some(Evidence { posted, time, is_recent });
         let is_stale = || format!("its Ethereum node's latest block is {} minutes old", age / 60);
         is_recent.then_some(()).ok_or_else(is_stale)
     }
 
     /// It never waits for Ethereum.
     pub(super) async fn judge_market(self: Arc<Self>) {
+        let consensus = &self.log.consensus;
+        // It is dated only when it is used, since the wall clock may be set after the start.
+        let mut in_doubt_since = Instant::now();
         loop {
             let evidence = self.replica.chain.lock().evidence;
-            let bar = match evidence {
-                Some(evidence) => self.weigh(evidence).await,
+            let lack = match evidence {
+                Some(evidence) => self.find_lack(evidence.posted).await,
                 None => None,
             };
-            let is_cross_checked = self.log.consensus.is_cross_checked();
-            self.replica.set_bar(bar.or((!is_cross_checked).then_some(Bar::Unchecked)));
+            match lack {
+                Some(Bar::Contradicted(_)) => {
+                    consensus.set_cross_checked(false);
+                    in_doubt_since = Instant::now();
+                }
+                _ if consensus.is_cross_checked() => in_doubt_since = Instant::now(),
+                None if evidence.is_some_and(|it| self.is_later(it, in_doubt_since)) => {
+                    consensus.set_cross_checked(true);
+                }
+                _ => {}
+            }
+            self.replica
+                .set_bar(lack.or((!consensus.is_cross_checked()).then_some(Bar::Unchecked)));
             sleep(JUDGING_INTERVAL).await;
         }
     }
 
-    async fn weigh(&self, Evidence { posted, is_recent }: Evidence) -> Option<Bar> {
-        if let Some(bar) = self.find_lack(posted).await {
-            if matches!(bar, Bar::Contradicted(_)) {
-                self.log.consensus.set_cross_checked(false);
-            }
-            return Some(bar);
-        }
-        if is_recent {
-            self.log.consensus.set_cross_checked(true);
-        }
-        None
+    fn is_later(&self, Evidence { time, is_recent, .. }: Evidence, moment: Instant) -> bool {
+        let age = self.replica.wall_time() - Timestamp(time.saturating_mul(1_000));
+        is_recent && age <= Span::from(moment.elapsed())
     }
 
     /// Each finding stands on its own, since a node that was once contradicted may now only be cut off.

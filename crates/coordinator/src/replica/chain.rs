@@ -20,6 +20,8 @@ pub(crate) struct ChainNews {
 #[derive(Clone, Copy)]
 pub(crate) struct Evidence {
     pub(crate) posted: PostedSheet,
+    /// Its block's, in seconds since 1970.
+    pub(crate) time: u64,
     /// Whether its block was recent when it was read.
     pub(crate) is_recent: bool,
 }
@@ -28,8 +30,8 @@ pub(crate) struct Evidence {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub(crate) enum Bar {
     #[error(
-        "its disk may be old, so it serves only once its Ethereum node shows the bridge in a block \
-         under ten minutes old"
+        "its disk may be old, so it serves only once its Ethereum node shows the bridge in a new block, \
+         from after its start and under ten minutes old"
     )]
     Unchecked,
     #[error(

@@ -233,9 +233,18 @@ async fn five_that_are_restored_from_before_a_sheet_acknowledge_nothing_whatever
 }
 
 #[tokio::test(start_paused = true)]
+async fn five_whose_ethereum_nodes_lag_by_a_moment_acknowledge_nothing() {
+    let mut stage = restored_from_before_a_sheet().await;
+    let before = stage.chain().blocks.iter().rposition(|it| it.posted().number == 0);
+    stage.set_ethereum(&FIVE, Condition::StuckAt(before.unwrap()));
+    stage.roll_back_on(&FIVE).await;
+    stage.assert_barred(&FIVE, "from after its start").await;
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_minority_whose_ethereum_nodes_were_restored_too_acknowledges_nothing() {
     let mut stage = restored_from_before_a_sheet().await;
-    stage.set_ethereum(&[0, 1], Condition::StuckAt(1));
+    stage.set_ethereum(&[0, 1], Condition::ForkedAt(1));
     stage.roll_back_on(&FIVE).await;
     stage.assert_barred(&[2, 3, 4], "sheet 2").await;
     for node in [0, 1] {
