@@ -21,7 +21,8 @@ impl Bridged {
     fn mislead(&mut self, member: usize, lie: fn(&Bridged, &mut Sighting), is_unbroken: bool) {
         let mut sighting = self.sighting(COORDINATORS[member], 0);
         lie(self, &mut sighting);
-        self.say(Sighting { read_after: sighting.read_after.filter(|_| is_unbroken), ..sighting });
+        sighting.read_after = is_unbroken.then_some(self.bridge().moment());
+        self.say(sighting);
     }
 
     fn has_believed(&self) -> bool {

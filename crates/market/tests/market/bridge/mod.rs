@@ -87,10 +87,11 @@ impl Bridged {
     /// What `coordinator` would say if its Ethereum node called this `block` finalized.
     fn sighting(&self, coordinator: Address, block: usize) -> Sighting {
         let contract = &self.chain.blocks[block];
+        let is_repeat = self.bridge().awaits_repeat(coordinator, self.world.market.membership());
         Sighting {
             coordinator,
             serial: self.bridge().next_sighting(coordinator),
-            read_after: Some(self.bridge().moment()),
+            read_after: is_repeat.then_some(self.bridge().moment()),
             time: contract.now,
             inflows: contract.inflows_after(self.bridge().inflow_count()).into(),
             posted: contract.posted(),
