@@ -69,6 +69,14 @@ fn a_rollback_is_installed_only_with_the_signatures_of_a_majority_for_the_same_t
 }
 
 #[test]
+fn only_its_owner_can_read_the_key_in_an_ethereum_url() {
+    let user = User::new();
+    let url = "--ethereum-url http://127.0.0.1:1/secret";
+    user.run(&format!("umask 022 && coppice coordinator init oak --host 127.0.0.1 {url}"));
+    assert_eq!(user.run("stat -c '%n %a' $(grep -rl /secret oak)"), "oak/node.toml 600");
+}
+
+#[test]
 fn init_writes_the_settings_for_a_key_that_was_restored_without_them() {
     let user = User::new();
     let init = "coppice coordinator init oak --host 127.0.0.1";

@@ -81,7 +81,8 @@ pub(crate) async fn run(arguments: Arguments, output: Output) -> Outcome {
         password.lock(&keystore, &key)?;
     }
     let template = Config::template(bind_address(&public), bind_address(&peer));
-    files::create(&config, &with_ethereum(&template, ethereum_url))?;
+    // The URL of an Ethereum node may hold a key, also one that is filled in later.
+    files::create_secret(&config, &with_ethereum(&template, ethereum_url))?;
     if let Some((genesis, anchor)) = fetched {
         if !copy.exists() {
             files::create(&copy, &genesis.to_toml())?;
