@@ -16,7 +16,7 @@ A caller gives a function from a block to the transaction that is still wanted t
 - **One a block is too few for an escape:** 20,000 accounts would take 67 hours. The bridge gained OpenZeppelin's `Multicall`, and 64 payments go together, which makes
   that an hour. A token that bars one account fails all 64, so a group that would revert is tried one by one. The same call looks 256 debts up at once.
 - **What the contract would carry out twice is pinned** to the nonce under which it is first sent: a deposit, a creation. After a crash, `--nonce` names that pin,
-  and the bridge's logs say whether the deposit was made.
+  and [the chain's state](bad-providers.md) says whether the deposit was made.
 - **Logs go by height, and state by hash.** So deposits, sheets and parts from logs are checked against the hash that the contract stores, and a node that
   lacks some gives an error and never a short list. The bridge gained `deployedIn`, or a reader would scan Ethereum from block 0.
 - **A founder checks the creating transaction, and not the code.** Another constructor can leave the same code with a made-up `inboxHash`, which `refund` pays after a freeze.
@@ -55,5 +55,5 @@ with ten blocks a second. Nothing was timed against the number of sheets.
 - Every claim reads all sheets since the deployment. A year has 8,760.
 - Two commands with one wallet replace each other's transactions, and so does a command one that another program has left pending.
 - `bridge relay` and `bridge watch` end with status 5 if the Ethereum node fails as they start.
-- The trials know only anvil. No real client's limits on logs or rules of replacement were met, and the halving of a refused range of logs has no test.
+- The trials know only anvil. No real client's limits on logs or rules of replacement were met. [A proxy](bad-providers.md) plays some.
 - A relay's kill in the test drops its future at a random point. The settler's is a SIGKILL.

@@ -124,13 +124,14 @@ impl From<coppice_ethereum::Error> for Failure {
     fn from(error: coppice_ethereum::Error) -> Self {
         use coppice_ethereum::Error;
         let exit = match error {
-            Error::Unreachable(_) | Error::Node(_) => Exit::Unreachable,
+            Error::Unreachable(_) | Error::Node(_) | Error::InDoubt(_) => Exit::Unreachable,
             Error::WrongChain { .. } | Error::NoContract(_) | Error::WrongContract(_) => {
                 Exit::BadInput
             }
             Error::Reverted(_)
             | Error::Refused(_)
             | Error::NonceUsed(_)
+            | Error::Twin { .. }
             | Error::NoEther { .. } => Exit::Refused,
             Error::FalseSheet(..) => Exit::Failed,
         };

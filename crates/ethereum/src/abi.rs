@@ -156,6 +156,11 @@ pub(crate) fn our_address(address: alloy_primitives::Address) -> Address {
     Address(address.into_array())
 }
 
+/// Where the contract is that a `deployer` creates under this `nonce`.
+pub(crate) fn address_under(deployer: Address, nonce: u64) -> Address {
+    our_address(address(deployer).create(nonce))
+}
+
 pub(crate) fn word(hash: Keccak) -> B256 {
     hash.word().into()
 }

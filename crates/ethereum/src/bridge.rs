@@ -5,7 +5,7 @@ use std::ops::RangeInclusive;
 
 use alloy_consensus::Transaction as _;
 use alloy_primitives::U256;
-use alloy_provider::Provider;
+use alloy_rpc_types_eth::Log;
 use alloy_sol_types::{SolCall, SolValue};
 use coppice_market::{Amount, BridgeContract, BridgeFounding, Inflow, PostedSheet, Sighting};
 use coppice_proof::{Address, Digest, Keccak};
@@ -14,6 +14,8 @@ use futures::try_join;
 use crate::abi::{self, Bridge, Certifier, bytecode};
 use crate::chain::{Block, Chain};
 use crate::error::Error;
+use crate::logs::{Events, lacking};
+use crate::node::{PATIENCE, persist};
 use crate::token::token_balance;
 use crate::transaction::Transaction;
 
@@ -22,6 +24,14 @@ use crate::transaction::Transaction;
 pub struct BridgeReader {
     chain: Chain,
     contract: BridgeContract,
+}
+
+/// A bridge's inflows, from one of them back, each checked against the hash that follows it. So none is
+/// missing, or from another fork.
+pub(crate) struct Inbox<'a> {
+    events: Events<'a, Bridge::Queued>,
+    /// The number and the hash of the one that it gives next.
+    next: (u64, Keccak),
 }
 
 /// A bridge at one block.
@@ -65,9 +75,15 @@ impl BridgeReader {
 
     /// The bridge at an `address`, for those who have no genesis file.
     pub async fn at(chain: Chain, address: Address) -> Result<Self, Error> {
-        let latest = chain.latest().await?;
-        let token = abi::our_address(chain.read(address, Bridge::tokenCall, latest).await?);
-        let unit = chain.read(address, Bridge::unitCall, latest).await?.saturating_to();
+        let read = || async {
+            let at = chain.latest().await?;
+            try_join!(
+                chain.read(address, Bridge::tokenCall, at),
+                chain.read(address, Bridge::unitCall, at)
+            )
+        };
+        let (token, unit) = persist(PATIENCE, read).await?;
+        let (token, unit) = (abi::our_address(token), unit.saturating_to());
         Ok(Self { contract: BridgeContract { chain_id: chain.id(), address, token, unit }, chain })
     }
 
@@ -153,24 +169,34 @@ impl BridgeReader {
         if numbers.is_empty() {
             return Ok(Vec::new());
         }
-        let (first, last) = (*numbers.start(), *numbers.end());
+        let (mut inbox, mut inflows) = (self.inbox(numbers.clone(), at).await?, Vec::new());
+        for _ in numbers {
+            inflows.push(inbox.earlier().await?.0);
+        }
+        inflows.reverse();
+        Ok(inflows)
+    }
+
+    /// The same one by one, from the last.
+    pub(crate) async fn inbox(
+        &self,
+        numbers: RangeInclusive<u64>,
+        at: Block,
+    ) -> Result<Inbox<'_>, Error> {
+        let (last, blocks) = (*numbers.end(), self.blocks(at).await?);
         // Nodes take only so many topics.
-        let few = numbers.clone().take(Sighting::MAX_INFLOWS + 1);
+        let few = numbers.take(Sighting::MAX_INFLOWS + 1);
         let mut topics = Vec::from_iter(few.map(|number| U256::from(number).into()));
         if topics.len() > Sighting::MAX_INFLOWS {
             topics.clear();
         }
-        let (blocks, is_first) = (self.blocks(at).await?, |it: &Bridge::Queued| it.number == first);
-        let logs = self.chain.logs_back_to(self.contract.address, [&topics, &[]], blocks, is_first);
-        let inflows = logs.await?.into_iter().map(|(event, _)| Inflow::from(event));
-        let inflows = Vec::from_iter(inflows.filter(|it| numbers.contains(&it.number)));
+        let next = (last, self.inbox_hash(last, at).await?);
+        Ok(Inbox { events: self.chain.events(self.contract.address, topics, blocks), next })
+    }
 
-        let head = abi::our_hash(self.read(Bridge::inboxHashCall { number: last }, at).await?);
-        let back = |hash, inflow: &Inflow| (inflow.hash() == hash).then_some(inflow.previous);
-        let is_whole = inflows.first().is_some_and(|it| it.number == first)
-            && inflows.iter().rev().try_fold(head, back).is_some();
-        let lacking = || Error::Node(format!("its logs lack deposits {first} to {last}"));
-        is_whole.then_some(inflows).ok_or_else(lacking)
+    /// The hash of the inflow with this `number`.
+    pub(crate) async fn inbox_hash(&self, number: u64, at: Block) -> Result<Keccak, Error> {
+        self.read(Bridge::inboxHashCall { number }, at).await.map(abi::our_hash)
     }
 
     /// Fails unless it was created from this program's bytecode, for this `network` and these `founders`.
@@ -185,8 +211,7 @@ impl BridgeReader {
         let BridgeContract { address, token, unit, .. } = self.contract;
         let wrong = |what: &str| Error::WrongContract(format!("the bridge at {address} {what}"));
         let deployed_in = *self.blocks(self.chain.latest().await?).await?.start();
-        let block = self.chain.node.get_block_by_number(deployed_in.into()).full().await?;
-        let sent = block.map(|it| it.into_transactions_vec()).unwrap_or_default();
+        let sent = self.chain.transactions(deployed_in).await?;
         let creation = sent.iter().find(|&it| {
             it.is_create() && it.inner.signer().create(it.nonce()) == abi::address(address)
         });
@@ -215,7 +240,8 @@ impl BridgeReader {
     /// Fails unless the contract has the network, token and unit of the `founding`.
     pub async fn check(chain: Chain, founding: BridgeFounding) -> Result<Self, Error> {
         let reader = Self::at(chain, founding.contract.address).await?;
-        let network = reader.network(reader.chain.latest().await?).await?;
+        let read = || async { reader.network(reader.chain.latest().await?).await };
+        let network = persist(PATIENCE, read).await?;
         if (BridgeFounding { network, contract: reader.contract }) == founding {
             return Ok(reader);
         }
@@ -241,5 +267,23 @@ impl BridgeReader {
 
     pub(crate) async fn read<C: SolCall>(&self, call: C, at: Block) -> Result<C::Return, Error> {
         self.chain.read(self.contract.address, call, at).await
+    }
+}
+
+impl Inbox<'_> {
+    /// The inflow before the last that it gave, with its log.
+    pub(crate) async fn earlier(&mut self) -> Result<(Inflow, Log), Error> {
+        let (number, hash) = self.next;
+        while let Some((event, log)) = self.events.earlier().await? {
+            let inflow = Inflow::from(event);
+            if inflow.hash() == hash {
+                self.next = (number - 1, inflow.previous);
+                return Ok((inflow, log));
+            }
+            if inflow.number < number {
+                break;
+            }
+        }
+        Err(lacking(format!("deposit {number}")))
     }
 }

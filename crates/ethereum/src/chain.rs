@@ -3,38 +3,29 @@
 //! Every read of state names its block by hash. So several reads show one state, or fail, whatever
 //! reorgs come between them.
 
-use std::error::Error as _;
 use std::ops::RangeInclusive;
-use std::sync::Arc;
-use std::time::Duration;
 
+use alloy_consensus::Transaction as _;
 use alloy_eips::{BlockId, BlockNumberOrTag};
-use alloy_primitives::B256;
-use alloy_provider::transport::{RpcError, TransportError};
-use alloy_provider::{Provider, ProviderBuilder, RootProvider};
-use alloy_rpc_types_eth::{Filter, Log, TransactionRequest};
+use alloy_primitives::{B256, Bytes};
+use alloy_provider::Provider;
+use alloy_rpc_types_eth::{Transaction as Mined, TransactionRequest};
 use alloy_sol_types::{SolCall, SolEvent};
 use coppice_proof::{Address, Keccak};
 
 use crate::abi;
 use crate::error::Error;
+use crate::logs::{Events, Width};
+use crate::node::Node;
 use crate::url::NodeUrl;
-
-/// The longest that one request may take.
-const REQUEST_TIMEOUT: Duration = Duration::from_secs(20);
-/// The most blocks whose logs are asked for at once. A node that refuses is asked for half as many.
-const LOG_SPAN: u64 = 5_000;
 
 /// An Ethereum node. Clones share its connections.
 #[derive(Clone, Debug)]
 pub struct Chain {
     pub(crate) node: Node,
+    width: Width,
     id: u64,
 }
-
-/// Its `Debug` hides the provider's, which shows the whole URL.
-#[derive(Clone)]
-pub(crate) struct Node(RootProvider);
 
 /// A block's header.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -47,11 +38,16 @@ pub struct Block {
     pub time: u64,
     /// In wei for a unit of gas.
     pub base_fee: u64,
+    /// The most gas that its transactions may take together.
+    pub gas_limit: u64,
 }
 
-/// Which of a contract's events of one kind are wanted: those whose first and second indexed fields
-/// are among these. An empty list takes all.
-pub(crate) type Topics<'a> = [&'a [B256]; 2];
+/// The transaction that has used a nonce, between the last state without it and the first with it.
+pub(crate) struct NonceUse {
+    pub(crate) before: Block,
+    pub(crate) transaction: Mined,
+    pub(crate) after: Block,
+}
 
 impl Chain {
     /// The id of anvil's chain, whose keys are public.
@@ -59,18 +55,7 @@ impl Chain {
 
     /// Asks the node nothing, so [`Chain::check_id`] must come before any answer is believed.
     pub fn new(url: &NodeUrl, id: u64) -> Result<Self, Error> {
-        // It fails only if the process has its provider already.
-        _ = Arc::unwrap_or_clone(coppice_protocol::tls::provider()).install_default();
-        let mut client = reqwest::Client::builder().timeout(REQUEST_TIMEOUT).no_proxy();
-        client = client.redirect(reqwest::redirect::Policy::none());
-        if url.0.scheme() == "http" {
-            // A machine may have no certificate authorities.
-            client = client.tls_certs_only([]);
-        }
-        let client =
-            client.build().map_err(|it| Error::Unreachable(it.without_url().to_string()))?;
-        let node = Node(ProviderBuilder::default().connect_reqwest(client, url.0.clone()));
-        Ok(Self { node, id })
+        Ok(Self { node: Node::new(url)?, width: Width::default(), id })
     }
 
     /// Reaches the node, which must be on the `expected` chain if there is one.
@@ -105,7 +90,11 @@ impl Chain {
 
     /// Whether a contract is at this `address`.
     pub async fn has_code(&self, address: Address, at: Block) -> Result<bool, Error> {
-        Ok(!self.node.get_code_at(abi::address(address)).block_id(at.id()).await?.is_empty())
+        Ok(!self.code(address, at).await?.is_empty())
+    }
+
+    pub(crate) async fn code(&self, address: Address, at: Block) -> Result<Bytes, Error> {
+        Ok(self.node.get_code_at(abi::address(address)).block_id(at.id()).await?)
     }
 
     /// How many transactions of this `sender` have been mined.
@@ -141,54 +130,51 @@ impl Chain {
         }
     }
 
-    /// A contract's events in these `blocks`, in order. Logs go by height, so a caller that reads
-    /// above the finalized block must check them against a state.
-    pub(crate) async fn logs<E: SolEvent>(
+    /// A `contract`'s events in these `blocks` whose first indexed field is among the `topics`, if any are named.
+    pub(crate) fn events<E: SolEvent>(
         &self,
         contract: Address,
-        [first, second]: Topics<'_>,
+        topics: Vec<B256>,
         blocks: RangeInclusive<u64>,
-    ) -> Result<Vec<(E, Log)>, Error> {
-        let filter = Filter::new().address(abi::address(contract));
-        let filter = filter.event_signature(E::SIGNATURE_HASH);
-        let filter = filter.topic1(first.to_vec()).topic2(second.to_vec());
-        let (mut from, mut span, mut found) = (*blocks.start(), LOG_SPAN, Vec::new());
-        while from <= *blocks.end() {
-            let to = (from + span - 1).min(*blocks.end());
-            match self.node.get_logs(&filter.clone().select(from..=to)).await.map_err(Error::from) {
-                Ok(logs) => {
-                    for log in logs {
-                        let event = E::decode_log_data(log.data());
-                        found.push((event.map_err(|it| Error::Node(it.to_string()))?, log));
-                    }
-                    from = to + 1;
-                }
-                Err(Error::Node(_)) if to > from => span = (to - from).div_ceil(2),
+    ) -> Events<'_, E> {
+        Events::new((&self.node, &self.width), contract, topics, blocks)
+    }
+
+    /// Finds what has used a `sender`'s `nonce`, as a `finalized` block shows something to have. It needs no
+    /// log, receipt or index of transactions, but the states around that block.
+    pub(crate) async fn nonce_use(
+        &self,
+        sender: Address,
+        nonce: u64,
+        finalized: Block,
+    ) -> Result<NonceUse, Error> {
+        let lacks = || Error::Node(format!("it lacks the state in which nonce {nonce} was used"));
+        let (mut low, mut before, mut after) = (0, None, finalized);
+        while low < after.number {
+            let middle = low.midpoint(after.number);
+            let read = async {
+                let block = self.block(middle.into()).await?;
+                Ok((block, self.nonce(sender, block).await?))
+            };
+            match read.await {
+                Ok((block, next)) if next > nonce => after = block,
+                Ok((block, _)) => (low, before) = (middle + 1, Some(block)),
+                // A node drops its oldest states first.
+                Err(Error::Node(_)) => (low, before) = (middle + 1, None),
                 Err(error) => return Err(error),
             }
         }
-        Ok(found)
+        let before = before.ok_or_else(lacks)?;
+        let mut sent = self.transactions(after.number).await?.into_iter();
+        let sent = sent.find(|it| (it.inner.signer(), it.nonce()) == (abi::address(sender), nonce));
+        Ok(NonceUse { before, transaction: sent.ok_or_else(lacks)?, after })
     }
 
-    /// The same, but it goes back from the last block only until it has met the event that `is_first`.
-    pub(crate) async fn logs_back_to<E: SolEvent>(
-        &self,
-        contract: Address,
-        topics: Topics<'_>,
-        blocks: RangeInclusive<u64>,
-        is_first: impl Fn(&E) -> bool,
-    ) -> Result<Vec<(E, Log)>, Error> {
-        let (start, mut pieces) = (*blocks.start(), Vec::new());
-        for to in blocks.rev().step_by(LOG_SPAN as usize) {
-            let from = to.saturating_sub(LOG_SPAN - 1).max(start);
-            let piece = self.logs(contract, topics, from..=to).await?;
-            let is_done = piece.iter().any(|(event, _)| is_first(event));
-            pieces.push(piece);
-            if is_done {
-                break;
-            }
-        }
-        Ok(pieces.into_iter().rev().flatten().collect())
+    /// Those of the block with this `number`.
+    pub(crate) async fn transactions(&self, number: u64) -> Result<Vec<Mined>, Error> {
+        let block = self.node.get_block_by_number(number.into()).full().await?;
+        let block = block.ok_or_else(|| Error::Node(format!("it lacks block {number}")))?;
+        Ok(block.into_transactions_vec())
     }
 
     async fn block(&self, tag: BlockNumberOrTag) -> Result<Block, Error> {
@@ -199,6 +185,7 @@ impl Chain {
             hash: abi::our_hash(header.hash),
             time: header.timestamp,
             base_fee: header.base_fee_per_gas.unwrap_or_default(),
+            gas_limit: header.gas_limit,
         })
     }
 }
@@ -206,39 +193,5 @@ impl Chain {
 impl Block {
     pub(crate) fn id(self) -> BlockId {
         BlockId::hash(abi::word(self.hash))
-    }
-}
-
-impl std::ops::Deref for Node {
-    type Target = RootProvider;
-
-    fn deref(&self) -> &RootProvider {
-        &self.0
-    }
-}
-
-impl std::fmt::Debug for Node {
-    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        formatter.write_str("Node")
-    }
-}
-
-impl From<TransportError> for Error {
-    fn from(error: TransportError) -> Self {
-        match &error {
-            RpcError::ErrorResp(answer) if answer.message.contains("revert") => {
-                Self::Reverted(abi::explain(&answer.as_revert_data().unwrap_or_default()))
-            }
-            RpcError::ErrorResp(answer) => Self::Node(format!("{:.200}", answer.message)),
-            // The body of such an answer may repeat the URL's path.
-            RpcError::Transport(kind) if let Some(answer) = kind.as_http_error() => {
-                Self::Node(format!("HTTP status {}", answer.status))
-            }
-            RpcError::Transport(_) => {
-                let causes = std::iter::successors(error.source(), |&it| it.source());
-                Self::Unreachable(causes.last().unwrap_or(&error).to_string())
-            }
-            _ => Self::Node("its answer is not Ethereum's JSON-RPC".into()),
-        }
     }
 }

@@ -7,11 +7,12 @@ use alloy_sol_types::SolValue;
 use coppice_market::BridgeFounding;
 use coppice_proof::Address;
 
-use crate::abi::{self, BridgeParameters, Token, bytecode};
+use crate::abi::{self, BridgeParameters, address_under, bytecode};
 use crate::bridge::{BridgeReader, BridgeTerms};
 use crate::chain::Chain;
 use crate::error::Error;
 use crate::poster::Poster;
+use crate::token::token_balance;
 use crate::transaction::Transaction;
 
 /// Where a contract will be if it is the `deployer`'s next transaction.
@@ -28,9 +29,10 @@ pub async fn deploy_bridge(
     terms: BridgeTerms,
 ) -> Result<BridgeReader, Error> {
     let (chain, sender, address) = (&poster.chain().clone(), poster.sender(), contract.address);
-    let latest = chain.latest().await?;
-    chain
-        .read(contract.token, Token::balanceOfCall { owner: abi::address(address) }, latest)
+    poster
+        .persist(|| async {
+            token_balance(chain, contract.token, address, chain.latest().await?).await
+        })
         .await?;
     let arguments = BridgeParameters {
         network: network.0.into(),
@@ -51,20 +53,17 @@ pub async fn deploy_bridge(
         if next != address {
             return Err(Error::Refused(format!(
                 "the genesis file names a bridge at {address}, but the next contract of {sender} will be \
-                 at {next}. Use the deployer's wallet. If that has sent a transaction since, make the file anew"
+                 at {next}. Use the deployer's wallet. If that has sent a transaction since, or its deployment \
+                 has failed, make the file anew"
             )));
         }
         Ok(Some(creation.clone()))
     };
     poster.finish(wanted).await?;
     let reader = BridgeReader::new(chain.clone(), contract);
-    if reader.check_founding(network, founders).await? != terms {
+    if poster.persist(|| reader.check_founding(network, founders)).await? != terms {
         let message = format!("the bridge at {address} was deployed before, with other terms");
         return Err(Error::WrongContract(message));
     }
     Ok(reader)
-}
-
-fn address_under(deployer: Address, nonce: u64) -> Address {
-    abi::our_address(abi::address(deployer).create(nonce))
 }

@@ -1,21 +1,23 @@
 //! Putting tokens into the bridge.
 //!
 //! The contract would take a deposit twice, so it is only ever signed under one nonce. Whether it
-//! happened is then read from the bridge's logs.
+//! happened is then read from the states around the block that used the nonce, or else from the
+//! bridge's logs, checked against its state. If the node has neither, that stays unknown.
 
 use std::sync::OnceLock;
 
 use alloy_consensus::Transaction as _;
 use alloy_primitives::U256;
-use alloy_provider::Provider;
+use alloy_rpc_types_eth::Transaction as Mined;
 use alloy_sol_types::SolCall;
 use coppice_market::{Amount, BridgeContract, DEAD_ADDRESS, Inflow};
 use coppice_proof::Address;
 
 use crate::abi::{self, Bridge, Token};
 use crate::bridge::BridgeReader;
-use crate::chain::Block;
+use crate::chain::{Block, NonceUse};
 use crate::error::Error;
+use crate::logs::lacking;
 use crate::poster::Poster;
 use crate::token::token_balance;
 use crate::transaction::{Pin, Transaction};
@@ -69,6 +71,10 @@ struct Deposit<'a> {
     sender: Address,
     credits: &'a [(Address, Amount)],
     nonce: Pin,
+    /// What any run would send for them.
+    call: Transaction,
+    /// What this run sends, unless it finishes an earlier one's.
+    own: Option<Transaction>,
 }
 
 impl Deposit<'_> {
@@ -88,10 +94,26 @@ impl Deposit<'_> {
                 return Err(Error::Refused("a deposit needs an amount above zero".into()));
             }
         }
+        let encode = |&(account, Amount(amount))| {
+            Bridge::depositCall { account: abi::address(account), amount }.abi_encode()
+        };
+        let call = bridge.transaction(credits.iter().map(encode).collect());
+        let own = nonce.is_none().then(|| call.marked());
         let nonce = Pin::new(nonce.map_or_else(OnceLock::new, OnceLock::from));
-        let deposit = Deposit { bridge, sender: poster.sender(), credits, nonce };
+        let deposit = Deposit { bridge, sender: poster.sender(), credits, nonce, call, own };
         let finalized = poster.finish(|at| deposit.wanted(at)).await?;
-        deposit.find(finalized).await
+        let nonce = *deposit.nonce.get().expect("nothing is wanted only once it has a nonce");
+        let find = || async {
+            match deposit.in_states(nonce, finalized).await {
+                Err(error) if error.is_transient() => deposit.in_logs(nonce).await,
+                found => found,
+            }
+        };
+        let (made, mined) = poster.persist(find).await?.ok_or(Error::NonceUsed(nonce))?;
+        if deposit.own.is_some_and(|it| !it.is_in(&mined)) {
+            return Err(Error::Twin { nonce, deposit: made.inflow.number });
+        }
+        Ok(made)
     }
 
     async fn wanted(&self, at: Block) -> Result<Option<Transaction>, Error> {
@@ -122,11 +144,7 @@ impl Deposit<'_> {
         if let Some(nonce) = self.nonce.get().filter(|&&nonce| nonce > next) {
             return Err(Error::Refused(format!("the sender has not reached nonce {nonce}")));
         }
-        let call = |&(account, Amount(amount))| {
-            Bridge::depositCall { account: abi::address(account), amount }.abi_encode()
-        };
-        let deposit = bridge.transaction(credits.iter().map(call).collect());
-        Ok(Some(deposit.pinned(&self.nonce)))
+        Ok(Some(self.own.as_ref().unwrap_or(&self.call).clone().pinned(&self.nonce)))
     }
 
     /// The contract would refuse too, but only after an allowance has cost gas.
@@ -144,24 +162,60 @@ impl Deposit<'_> {
         Ok(())
     }
 
-    /// What the transaction under its nonce has deposited.
-    async fn find(&self, finalized: Block) -> Result<Deposited, Error> {
-        let (chain, address) = (self.bridge.chain(), self.bridge.contract().address);
-        let nonce = *self.nonce.get().expect("nothing is wanted only once it has a nonce");
-        let (account, amount) = self.credits[0];
-        let (account, blocks) =
-            ([abi::address(account).into_word()], self.bridge.blocks(finalized).await?);
-        let logs = chain.logs::<Bridge::Queued>(address, [&[], &account], blocks).await?;
-        for (event, log) in logs.into_iter().rev().filter(|(it, _)| it.amount == amount.0) {
-            let (block, index) =
-                (log.block_number.unwrap_or_default(), log.transaction_index.unwrap_or_default());
-            let sent =
-                chain.node.get_transaction_by_block_number_and_index(block.into(), index as usize);
-            let sent = sent.await?.ok_or_else(|| Error::Node(format!("it lacks block {block}")))?;
-            if (sent.inner.signer(), sent.nonce()) == (abi::address(self.sender), nonce) {
-                return Ok(Deposited { inflow: event.into(), block });
+    /// The first of them with its transaction, unless the one under the `nonce` was another, or failed.
+    async fn in_states(
+        &self,
+        nonce: u64,
+        finalized: Block,
+    ) -> Result<Option<(Deposited, Mined)>, Error> {
+        let (bridge, sender, (account, amount)) = (self.bridge, self.sender, self.credits[0]);
+        let NonceUse { before, transaction, after } =
+            bridge.chain().nonce_use(sender, nonce, finalized).await?;
+        let count = |at| bridge.read(Bridge::inboxCountCall, at);
+        let (first, last) = (count(before).await? + 1, count(after).await?);
+        let BridgeContract { token, unit, .. } = bridge.contract();
+        let tokens = |at| token_balance(bridge.chain(), token, sender, at);
+        let spent = tokens(before).await?.saturating_sub(tokens(after).await?);
+        let (mut previous, mut equals) = (bridge.inbox_hash(first - 1, after).await?, Vec::new());
+        for number in first..=last {
+            let inflow = Inflow { number, previous, account, amount, time: after.time };
+            previous = bridge.inbox_hash(number, after).await?;
+            equals.extend((inflow.hash() == previous).then_some(inflow));
+        }
+        match equals[..] {
+            [] => Ok(None),
+            [inflow]
+                if self.call.is_in(&transaction)
+                    && spent >= u128::from(amount.0) * u128::from(unit) =>
+            {
+                Ok(Some((Deposited { inflow, block: after.number }, transaction)))
+            }
+            _ => Err(Error::Node("only logs can tell who has made which deposit".into())),
+        }
+    }
+
+    /// The same by the logs. It finds none only after it has seen every deposit.
+    async fn in_logs(&self, nonce: u64) -> Result<Option<(Deposited, Mined)>, Error> {
+        let (bridge, sender, chain) = (self.bridge, self.sender, self.bridge.chain());
+        let finalized = chain.finalized().await?;
+        if chain.nonce(sender, finalized).await? <= nonce {
+            return Err(Error::Node("its finalized block has gone back".into()));
+        }
+        let count = bridge.read(Bridge::inboxCountCall, finalized).await?;
+        let mut inbox = bridge.inbox(1..=count, finalized).await?;
+        for _ in 0..count {
+            let (inflow, log) = inbox.earlier().await?;
+            if (inflow.account, inflow.amount) == self.credits[0] {
+                let block = log.block_number.unwrap_or_default();
+                let mut sent = chain.transactions(block).await?.into_iter();
+                let sent = sent.find(|it| Some(*it.inner.tx_hash()) == log.transaction_hash);
+                let sent =
+                    sent.ok_or_else(|| lacking(format!("the block of deposit {}", inflow.number)))?;
+                if (sent.inner.signer(), sent.nonce()) == (abi::address(sender), nonce) {
+                    return Ok(Some((Deposited { inflow, block }, sent)));
+                }
             }
         }
-        Err(Error::NonceUsed(nonce))
+        Ok(None)
     }
 }

@@ -37,6 +37,20 @@ pub enum Error {
     /// A finalized block has used the only nonce under which the transaction was signed, and it did not succeed.
     #[error("the transaction under nonce {0} was another, or failed")]
     NonceUsed(u64),
+    /// Another run has made an equal deposit under the nonce that this one was signed under.
+    #[error(
+        "another run from this wallet has just made an equal deposit, number {deposit}, under nonce {nonce}. \
+         Repeat this one only if you want both"
+    )]
+    Twin {
+        /// The nonce of both.
+        nonce: u64,
+        /// The number of the other.
+        deposit: u64,
+    },
+    /// A transaction was sent, and what became of it is not known.
+    #[error("{0}")]
+    InDoubt(String),
     /// The sender cannot pay for the transaction.
     #[error("{sender} has {balance} ether, and needs {needed} for gas; send it some")]
     NoEther {
@@ -61,12 +75,12 @@ impl Error {
     /// A stable name in snake case, for scripts.
     pub fn code(&self) -> &'static str {
         match self {
-            Self::Unreachable(_) | Self::Node(_) => "ethereum_unreachable",
+            Self::Unreachable(_) | Self::Node(_) | Self::InDoubt(_) => "ethereum_unreachable",
             Self::WrongChain { .. } => "wrong_chain",
             Self::NoContract(_) => "no_contract",
             Self::WrongContract(_) => "wrong_contract",
             Self::Reverted(_) | Self::Refused(_) => "contract_refuses",
-            Self::NonceUsed(_) => "nonce_used",
+            Self::NonceUsed(_) | Self::Twin { .. } => "nonce_used",
             Self::NoEther { .. } => "no_ether",
             Self::FalseSheet(..) => "false_sheet",
         }

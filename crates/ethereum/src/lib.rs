@@ -2,6 +2,9 @@
 //!
 //! A [`Chain`] is one Ethereum node, and every read names its [`Block`]. A [`Poster`] sends every
 //! transaction. Nothing here keeps a file: what is still to do is read from the chain.
+//!
+//! What a node does not show may still exist. So an outcome comes from state, or from logs that were
+//! checked against it, or else it is unknown.
 
 mod abi;
 mod bridge;
@@ -11,7 +14,10 @@ mod deposit;
 mod error;
 mod freeze;
 mod local;
+mod logs;
+mod node;
 mod observe;
+mod offer;
 mod payout;
 mod poster;
 mod rollup;
@@ -29,8 +35,8 @@ pub use self::freeze::freeze;
 pub use self::local::LocalChain;
 pub use self::observe::Observer;
 pub use self::payout::{PaidOut, Payment, Payout, pay_out};
-pub use self::poster::{Poster, Progress, Receipt};
-pub use self::rollup::{RollupHead, RollupReader, deploy_rollup, deploy_roster};
+pub use self::poster::{Poster, Progress};
+pub use self::rollup::{FinalHead, RollupHead, RollupReader, deploy_rollup, deploy_roster};
 pub use self::sheets::Posting;
 pub use self::token::{deploy_test_token, give_ether, mint, token_balance, token_decimals};
 pub use self::transaction::Transaction;

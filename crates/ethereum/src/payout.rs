@@ -79,40 +79,64 @@ pub async fn pay_out(
     payout: Payout,
     owner: Option<Address>,
 ) -> Result<PaidOut, Error> {
-    let start = bridge.chain().latest().await?;
-    let state = bridge.live_state(start).await?;
-    if payout == Payout::Escape && !state.is_frozen {
-        return Err(Error::Refused(
-            "the bridge is not frozen, so cash out and claim instead".into(),
-        ));
-    }
-    let holdings = &bridge.mature_holdings(start).await?;
+    let network = poster.persist(|| async { bridge.network(bridge.chain().latest().await?).await });
+    let holdings = Mutex::new(PublishedHoldings::new(network.await?));
+    let refunds = loop {
+        // Patience begins anew after each sheet that was read, since an old bridge has thousands.
+        let before = holdings.lock().await.sheet();
+        match poster.persist(|| read_books(bridge, payout, &holdings)).await {
+            Err(error) if error.is_transient() && holdings.lock().await.sheet() != before => {}
+            refunds => break refunds?,
+        }
+    };
+    let holdings = &holdings.into_inner();
     let mut debts = Debts::of_holdings(bridge, holdings, payout, owner);
-    if payout == Payout::Escape {
-        let unread = bridge.inflows(holdings.sheet().inflow_count + 1..=state.inflow_count, start);
-        let refunds =
-            unread.await?.into_iter().filter(|it| owner.is_none_or(|who| who == it.account));
-        debts.all.extend(refunds.map(Debt::Refund));
-    }
-    let owed = debts.all_unpaid(start).await?;
+    let refunds = refunds.into_iter().filter(|it| owner.is_none_or(|who| who == it.account));
+    debts.all.extend(refunds.map(Debt::Refund));
+    let owed = poster.persist(|| debts.owed()).await?;
     debts.all = owed.iter().map(|&(index, _)| debts.all[index]).collect();
 
     let (refusals, chunk, sender) = (Mutex::default(), AtomicUsize::new(0), poster.sender());
     let mut left = BTreeMap::new();
     if !owed.is_empty() {
         let finalized = poster.finish(|at| debts.wanted(sender, &chunk, &refusals, at)).await?;
-        left.extend(debts.all_unpaid(finalized).await?);
+        left.extend(poster.persist(|| debts.all_unpaid(finalized)).await?);
     }
     let mut refusals = refusals.into_inner();
     refusals.retain(|index, _| left.contains_key(index));
     let payments = debts.all.iter().zip(owed).enumerate().map(|(index, (debt, (_, amount)))| {
+        let amount = amount.max(left.get(&index).copied().unwrap_or_default());
         let (to, refund_of) = match *debt {
             Debt::Holding(owner, _) => (owner, None),
             Debt::Refund(inflow) => (inflow.account, Some(inflow.number)),
         };
         Payment { to, amount, refund_of, refusal: refusals.remove(&index) }
     });
+    let payments = payments.filter(|it| it.amount > Amount::ZERO);
     Ok(PaidOut { sheet: holdings.sheet().number, payments: payments.collect() })
+}
+
+/// Takes the `holdings` forward to the last mature sheet, and gives the deposits that an escape refunds.
+/// A repeat goes on from where it failed.
+async fn read_books(
+    bridge: &BridgeReader,
+    payout: Payout,
+    holdings: &Mutex<PublishedHoldings>,
+) -> Result<Vec<Inflow>, Error> {
+    let (at, mut holdings) = (bridge.chain().latest().await?, holdings.lock().await);
+    let state = bridge.live_state(at).await?;
+    if payout == Payout::Escape && !state.is_frozen {
+        return Err(Error::Refused(
+            "the bridge is not frozen, so cash out and claim instead".into(),
+        ));
+    }
+    bridge.advance(&mut holdings, bridge.last_mature(at).await?, at).await?;
+    match payout {
+        Payout::Claim => Ok(Vec::new()),
+        Payout::Escape => {
+            bridge.inflows(holdings.sheet().inflow_count + 1..=state.inflow_count, at).await
+        }
+    }
 }
 
 impl BridgeReader {
@@ -194,6 +218,21 @@ impl<'a> Debts<'a> {
             Err(Error::Reverted(reason)) => Ok(Some(reason)),
             tried => tried.map(|()| None),
         }
+    }
+
+    /// The debts that no finalized block is known to have paid, since a reorg can undo any other payment.
+    async fn owed(&self) -> Result<Vec<(usize, Amount)>, Error> {
+        let chain = self.bridge.chain();
+        if let Ok(owed) = async { self.all_unpaid(chain.finalized().await?).await }.await {
+            return Ok(owed);
+        }
+        // The finalized block is from before the bridge, or the node has dropped its state.
+        let unpaid = BTreeMap::from_iter(self.all_unpaid(chain.latest().await?).await?);
+        let debts =
+            self.all.iter().enumerate().filter(|(_, it)| !matches!(it, Debt::Holding(_, 0)));
+        Ok(debts
+            .map(|(index, _)| (index, unpaid.get(&index).copied().unwrap_or_default()))
+            .collect())
     }
 
     async fn all_unpaid(&self, at: Block) -> Result<Vec<(usize, Amount)>, Error> {

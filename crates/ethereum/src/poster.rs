@@ -21,31 +21,16 @@ use tokio::time::{Instant, sleep};
 use crate::abi;
 use crate::chain::{Block, Chain};
 use crate::error::Error;
+use crate::node::{PATIENCE, is_underpriced, persist};
+use crate::offer::{Going, Offer, Price, gas_limit};
 use crate::transaction::{Pin, Transaction};
 
-/// A transaction that has waited for so many blocks is replaced by a dearer one.
-const BLOCKS_BEFORE_RAISE: u64 = 3;
 /// A block that is being sealed can spoil two looks.
 const LOOKS_BEFORE_GIVING_UP: u32 = 3;
-/// The most gas that a transaction may have (EIP-7825).
-const MOST_GAS: u64 = 1 << 24;
 /// The pause between two looks doubles from the first to the last while no block comes.
 const PAUSES: [Duration; 2] = [Duration::from_millis(20), Duration::from_secs(2)];
 
 type Listener = Box<dyn Fn(&Progress) + Send + Sync>;
-
-/// A transaction that has succeeded, and is finalized.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Receipt {
-    /// Its hash.
-    pub hash: Keccak,
-    /// The block that has it.
-    pub block: u64,
-    /// The gas that it took.
-    pub gas: u64,
-    /// The contract that it created.
-    pub contract: Option<Address>,
-}
 
 /// What a poster has just done, or waits for.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -60,8 +45,10 @@ pub enum Progress {
         fee: u128,
         /// Whether it is signed under no other nonce, since it could be carried out twice.
         is_pinned: bool,
+        /// Where the contract will be, if it creates one.
+        contract: Option<Address>,
     },
-    /// The node's pool does not take it, perhaps because it has a dearer one under that nonce.
+    /// The node's pool does not take it, because it has another under that nonce or wants more.
     Rejected(String),
     /// The chain's base fee, in wei, is above the cap.
     TooDear(u64),
@@ -87,15 +74,6 @@ pub struct Poster {
     failing: Option<(Instant, u32)>,
 }
 
-/// The latest transaction that was sent.
-#[derive(Clone, Copy)]
-struct Offer {
-    nonce: u64,
-    block: u64,
-    fee: u128,
-    tip: u128,
-}
-
 impl Poster {
     /// The usual cap on the price of a unit of gas, in wei.
     pub const MOST_FEE: u128 = 200_000_000_000;
@@ -106,7 +84,7 @@ impl Poster {
             chain,
             key,
             most_fee: Self::MOST_FEE,
-            patience: Duration::from_mins(1),
+            patience: PATIENCE,
             listeners: Vec::new(),
             told: None,
             offer: None,
@@ -180,8 +158,16 @@ impl Poster {
         Ok(None)
     }
 
-    /// Has a `transaction` carried out once, and waits until that is finalized.
-    pub async fn send(&mut self, transaction: Transaction) -> Result<Receipt, Error> {
+    /// Repeats an `attempt` at some reads while the node fails, within its patience.
+    pub async fn persist<T, F>(&self, attempt: impl FnMut() -> F) -> Result<T, Error>
+    where
+        F: Future<Output = Result<T, Error>>,
+    {
+        persist(self.patience, attempt).await
+    }
+
+    /// Has a `transaction` carried out once, waits until that is finalized, and says under which nonce.
+    pub async fn send(&mut self, transaction: Transaction) -> Result<u64, Error> {
         let (chain, sender, pin) = (&self.chain.clone(), self.sender(), &Pin::default());
         let pinned = &transaction.pinned(pin);
         let wanted = |at| async move {
@@ -189,26 +175,65 @@ impl Poster {
             Ok(pin.get().is_none_or(|&nonce| next <= nonce).then(|| pinned.clone()))
         };
         self.sent.clear();
-        self.finish(wanted).await?;
-        for &hash in self.sent.iter().rev() {
-            let receipt = chain.node.get_transaction_receipt(abi::word(hash)).await?;
-            let Some(receipt) = receipt.filter(|it| it.status()) else { continue };
-            let (block, gas) = (receipt.block_number.unwrap_or_default(), receipt.gas_used);
-            let contract = receipt.contract_address.map(abi::our_address);
-            return Ok(Receipt { hash, block, gas, contract });
+        let finalized = self.finish(wanted).await;
+        let Some(&nonce) = pin.get() else {
+            return Err(finalized.expect_err("it is wanted until it has been sent"));
+        };
+        let outcome = async {
+            let finalized = finalized?;
+            self.persist(|| self.has_succeeded(pinned, nonce, finalized)).await
+        };
+        match outcome.await {
+            Ok(true) => Ok(nonce),
+            Ok(false) => Err(Error::NonceUsed(nonce)),
+            Err(error) => {
+                let doubt = match pinned.to.is_create() {
+                    true => format!("create the contract at {}", abi::address_under(sender, nonce)),
+                    false => "be carried out".into(),
+                };
+                Err(Error::InDoubt(format!(
+                    "{error}. The transaction under nonce {nonce} may still {doubt}, or have done so. \
+                     Look before you repeat it"
+                )))
+            }
         }
-        Err(Error::NonceUsed(*pin.get().expect("it is wanted until it has been sent")))
     }
 
     /// Deploys a contract, and says where.
     pub async fn create(&mut self, code: &str, arguments: &[u8]) -> Result<Address, Error> {
-        let receipt = self.send(Transaction::create(code, arguments)).await?;
-        receipt.contract.ok_or_else(|| Error::Node("its receipt names no contract".into()))
+        let nonce = self.send(Transaction::create(code, arguments)).await?;
+        Ok(abi::address_under(self.sender(), nonce))
+    }
+
+    /// What became of a transaction that was `sent` under a `nonce` which a `finalized` block has used.
+    async fn has_succeeded(
+        &self,
+        sent: &Transaction,
+        nonce: u64,
+        finalized: Block,
+    ) -> Result<bool, Error> {
+        let (chain, sender) = (&self.chain, self.sender());
+        let contract = abi::address_under(sender, nonce);
+        if sent.to.is_create() && !chain.has_code(contract, finalized).await? {
+            return Ok(false);
+        }
+        for &hash in self.sent.iter().rev() {
+            // A node that keeps no index of transactions answers with null, or with an error.
+            if let Ok(Some(receipt)) = chain.node.get_transaction_receipt(abi::word(hash)).await {
+                return Ok(receipt.status());
+            }
+        }
+        let is_ours = sent.is_in(&chain.nonce_use(sender, nonce, finalized).await?.transaction);
+        if is_ours && !sent.to.is_create() {
+            return Err(Error::Node("it has no receipt".into()));
+        }
+        Ok(is_ours)
     }
 
     /// The sender's nonce at the latest block.
     pub async fn next_nonce(&self) -> Result<u64, Error> {
-        self.chain.nonce(self.sender(), self.chain.latest().await?).await
+        self.persist(|| async { self.chain.nonce(self.sender(), self.chain.latest().await?).await })
+            .await
     }
 
     async fn look<F>(
@@ -254,11 +279,9 @@ impl Poster {
         let (sender, (seen, nonce)) = (self.sender(), self.seen);
         assert_eq!(seen, latest.hash, "the look began with this block");
         let last = self.offer.filter(|it| it.nonce == nonce);
-        let is_early =
-            last.is_some_and(|it| latest.number.abs_diff(it.block) < BLOCKS_BEFORE_RAISE);
-        if is_early
-            || wanted.pin.as_ref().and_then(|it| it.get()).is_some_and(|&only| only != nonce)
-        {
+        let is_pinned_elsewhere =
+            wanted.pin.as_ref().and_then(|it| it.get()).is_some_and(|&only| only != nonce);
+        if is_pinned_elsewhere || last.is_some_and(|it| it.is_fresh(latest.number)) {
             return Ok(());
         }
         let gas = wanted.gas(&self.chain, sender, latest).await;
@@ -266,55 +289,74 @@ impl Poster {
         if [self.chain.nonce(sender, latest).await?, now.await?] != [nonce; 2] {
             return Ok(());
         }
-        let gas_limit = gas.map(|gas| gas.saturating_add(gas / 4).min(MOST_GAS))?;
+        let gas_limit = gas_limit(gas?, latest.gas_limit);
         if u128::from(latest.base_fee) > self.most_fee {
             self.tell(Progress::TooDear(latest.base_fee));
             return Ok(());
         }
-        let (fee, tip) = self.fees(gas_limit, last, latest).await?;
+        let price = self.price(gas_limit, last, latest).await?;
         let signed = self.sign(TxEip1559 {
             chain_id: self.chain.id(),
             nonce: wanted.pin.as_ref().map_or(nonce, |it| *it.get_or_init(|| nonce)),
             gas_limit,
-            max_fee_per_gas: fee,
-            max_priority_fee_per_gas: tip,
+            max_fee_per_gas: price.fee,
+            max_priority_fee_per_gas: price.tip,
             to: wanted.to,
             input: wanted.input.clone(),
             ..TxEip1559::default()
         });
         // Noted first, since a node that gives no answer may have taken it.
         let (hash, is_pinned) = (abi::our_hash(*signed.tx_hash()), wanted.pin.is_some());
-        self.sent.extend(is_pinned.then_some(hash));
-        self.tell(Progress::Sent { hash, nonce, fee, is_pinned });
-        match self
-            .chain
-            .node
-            .send_raw_transaction(&signed.encoded_2718())
-            .await
-            .map_err(Error::from)
-        {
-            Ok(_) => {}
-            Err(Error::Node(reason)) => self.tell(Progress::Rejected(reason)),
-            Err(error) => return Err(error),
+        if is_pinned && !self.sent.contains(&hash) {
+            self.sent.push(hash);
         }
-        self.offer = Some(Offer { nonce, block: latest.number, fee, tip });
-        Ok(())
+        let contract = wanted.to.is_create().then(|| abi::address_under(sender, nonce));
+        self.tell(Progress::Sent { hash, nonce, fee: price.fee, is_pinned, contract });
+        let offer = Offer { nonce, block: latest.number, price, is_outbid: false };
+        self.submit(&signed, offer, last).await
     }
 
-    /// The going fee and tip, or a quarter above the `last`, within the cap and the sender's means.
-    async fn fees(&self, gas: u64, last: Option<Offer>, at: Block) -> Result<(u128, u128), Error> {
+    /// Notes the `offer` if a pool has weighed it, and fails unless a pool has something under its nonce.
+    async fn submit(
+        &mut self,
+        signed: &TxEnvelope,
+        mut offer: Offer,
+        last: Option<Offer>,
+    ) -> Result<(), Error> {
+        let node = &self.chain.node;
+        let reason = match node.send_raw_transaction(&signed.encoded_2718()).await {
+            Ok(_) => {
+                self.offer = Some(offer);
+                return Ok(());
+            }
+            Err(error) => match Error::from(error) {
+                Error::Node(reason) => reason,
+                error => return Err(error),
+            },
+        };
+        let pending = node.get_transaction_count(abi::address(self.sender())).pending().await?;
+        let (is_pooled, is_underpriced) = (pending > offer.nonce, is_underpriced(&reason));
+        // Unless it would have replaced the last, the rival may be that.
+        offer.is_outbid =
+            is_pooled && is_underpriced && last.is_none_or(|it| offer.price.replaces(it.price));
+        if is_pooled || is_underpriced {
+            self.offer = Some(offer);
+            self.tell(Progress::Rejected(reason.clone()));
+        }
+        is_pooled.then_some(()).ok_or(Error::Node(format!("it refuses the transaction: {reason}")))
+    }
+
+    /// What to offer after the `last`, within the cap and the sender's means.
+    async fn price(&self, gas: u64, last: Option<Offer>, at: Block) -> Result<Price, Error> {
         let (sender, base_fee) = (self.sender(), u128::from(at.base_fee));
-        let tip = self.chain.node.get_max_priority_fee_per_gas().await?;
-        let (fee, balance) =
-            (tip.saturating_add(2 * base_fee), self.chain.ether(sender, at).await?);
+        let going = Going { base_fee, tip: self.chain.node.get_max_priority_fee_per_gas().await? };
+        let balance = self.chain.ether(sender, at).await?;
         let affordable = balance / u128::from(gas.max(1));
         if affordable <= base_fee {
-            let needed = format_ether(fee.saturating_mul(gas.into()));
+            let needed = format_ether(going.price().fee.saturating_mul(gas.into()));
             return Err(Error::NoEther { sender, balance: format_ether(balance), needed });
         }
-        let raised = |old: u128| old + old / 4 + 1;
-        let fee = fee.max(last.map_or(0, |it| raised(it.fee))).min(self.most_fee).min(affordable);
-        Ok((fee, tip.max(last.map_or(0, |it| raised(it.tip))).min(fee)))
+        Ok(Price::after(last, going, self.most_fee.min(affordable)))
     }
 
     fn sign(&self, unsigned: TxEip1559) -> TxEnvelope {
@@ -340,10 +382,11 @@ impl fmt::Display for Progress {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         let gwei = |wei: u128| wei as f64 / 1e9;
         match self {
-            Self::Sent { hash, nonce, fee, .. } => write!(
+            Self::Sent { hash, nonce, fee, contract, .. } => write!(
                 formatter,
-                "sending transaction {hash} under nonce {nonce}, at up to {:.2} gwei",
-                gwei(*fee)
+                "sending transaction {hash} under nonce {nonce}, at up to {:.2} gwei{}",
+                gwei(*fee),
+                contract.map(|it| format!(", to create {it}")).unwrap_or_default()
             ),
             Self::Rejected(reason) => write!(formatter, "the node does not take it yet: {reason}"),
             Self::TooDear(fee) => write!(

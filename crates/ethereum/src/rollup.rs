@@ -1,9 +1,8 @@
 //! A rollup's contract, and the roster that knows the members of a network without a bridge.
 
 use std::collections::BTreeSet;
-use std::ops::RangeInclusive;
 
-use alloy_sol_types::SolConstructor;
+use alloy_sol_types::{SolCall, SolConstructor};
 use coppice_market::committee_hash;
 use coppice_proof::{Address, Digest, Keccak, Profile, RollupName, Sequence, State};
 use coppice_protocol::{Certificate, FinalBatch, NetworkId};
@@ -12,6 +11,7 @@ use futures::try_join;
 use crate::abi::{self, Batch, Certifier, Quorum, Rollup, Roster, bytecode};
 use crate::chain::{Block, Chain};
 use crate::error::Error;
+use crate::logs::lacking;
 use crate::poster::Poster;
 use crate::transaction::Transaction;
 
@@ -29,6 +29,7 @@ pub struct RollupReader {
     name: Keccak,
     system: Keccak,
     settings: Keccak,
+    has_roster: bool,
 }
 
 /// How far a rollup has settled.
@@ -38,6 +39,15 @@ pub struct RollupHead {
     pub next: Sequence,
     /// The state from which it must start.
     pub state: State,
+}
+
+/// How far finalized blocks are known to have settled a rollup.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct FinalHead {
+    /// The last block whose batches are known.
+    pub block: u64,
+    /// The least number that a later batch may have, unless no finalized state has been read yet.
+    pub next: Option<Sequence>,
 }
 
 /// Deploys a roster of a network's `members`. Others count `notice` seconds after the `governor` names them.
@@ -100,7 +110,11 @@ impl RollupReader {
             return Err(wrong("another rollup's"));
         }
         let settler = abi::our_address(settler);
-        Ok(Self { chain, address, certifier, settler, network, name: its_name, system, settings })
+        // A call that a bridge lacks would tell too, but only by a revert, which each client words its own way.
+        let code = chain.code(certifier, at).await?;
+        let has_roster = code.windows(4).any(|it| it == Roster::announcedCall::SELECTOR);
+        let name = its_name;
+        Ok(Self { chain, address, certifier, settler, network, name, system, settings, has_roster })
     }
 
     /// Nothing at a block before its deployment.
@@ -145,26 +159,49 @@ impl RollupReader {
         Transaction::call(self.address, &Rollup::settleCall { batches: batches.collect() })
     }
 
-    /// The batches that settled in these `blocks`, each with its own.
-    pub async fn settled(
+    /// Takes what is `known` forward to the `finalized` block, and gives each batch on the way with its block.
+    /// It stays where it is if the node has dropped that state, as when Ethereum finalizes nothing, and goes
+    /// only as far as the node's logs do.
+    pub async fn settled_since(
         &self,
-        blocks: RangeInclusive<u64>,
-    ) -> Result<Vec<(Sequence, u64)>, Error> {
-        let logs = self.chain.logs::<Rollup::Settled>(self.address, [&[], &[]], blocks).await?;
-        let settled = logs
-            .iter()
-            .map(|(it, log)| (Sequence(it.sequence), log.block_number.unwrap_or_default()));
-        Ok(settled.collect())
+        known: FinalHead,
+        finalized: Block,
+    ) -> Result<(FinalHead, Vec<(Sequence, u64)>), Error> {
+        let head = match self.head(finalized).await {
+            Ok(Some(head)) if finalized.number >= known.block => head,
+            Ok(_) | Err(Error::Node(_)) => return Ok((known, Vec::new())),
+            Err(error) => return Err(error),
+        };
+        let whole = FinalHead { block: finalized.number, next: Some(head.next) };
+        if known.next == whole.next {
+            return Ok((whole, Vec::new()));
+        }
+        let blocks = known.block + 1..=finalized.number;
+        let mut events = self.chain.events::<Rollup::Settled>(self.address, Vec::new(), blocks);
+        let mut settled = Vec::new();
+        while let Some((event, log)) = events.earlier().await? {
+            settled.push((Sequence(event.sequence), log.block_number.unwrap_or_default()));
+        }
+        settled.reverse();
+        match (settled.last(), known.next) {
+            (Some(&(Sequence(last), block)), _) => {
+                Ok((FinalHead { block, next: Some(Sequence(last + 1)) }, settled))
+            }
+            (None, Some(next)) => {
+                Err(lacking(format!("the settlement of the batches from {next}")))
+            }
+            (None, None) => Ok((whole, settled)),
+        }
     }
 
     /// The hash of the members that its roster has been told of, and when they may count. A bridge has none.
     pub async fn announced(&self, at: Block) -> Result<Option<(Keccak, u64)>, Error> {
-        let hash = self.chain.read(self.certifier, Roster::announcedCall, at);
-        match try_join!(hash, self.chain.read(self.certifier, Roster::dueAtCall, at)) {
-            Ok((_, 0)) | Err(Error::WrongContract(_)) => Ok(None),
-            Ok((hash, due)) => Ok(Some((abi::our_hash(hash), due))),
-            Err(error) => Err(error),
+        if !self.has_roster {
+            return Ok(None);
         }
+        let hash = self.chain.read(self.certifier, Roster::announcedCall, at);
+        let (hash, due) = try_join!(hash, self.chain.read(self.certifier, Roster::dueAtCall, at))?;
+        Ok((due > 0).then(|| (abi::our_hash(hash), due)))
     }
 
     /// The transaction that makes the announced members count.
@@ -187,6 +224,6 @@ impl RollupReader {
             Ok((known != committee_hash(members)).then(|| Transaction::call(self.certifier, &call)))
         };
         let finalized = poster.finish(wanted).await?;
-        Ok(self.announced(finalized).await?.map(|(_, due)| due))
+        Ok(poster.persist(|| self.announced(finalized)).await?.map(|(_, due)| due))
     }
 }

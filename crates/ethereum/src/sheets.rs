@@ -1,21 +1,23 @@
 //! Posting balance sheets, and reading them back with their holdings.
 
+use std::collections::{BTreeMap, BTreeSet};
+use std::iter::successors;
 use std::ops::RangeInclusive;
 
 use alloy_sol_types::SolCall;
 use coppice_market::{BalanceSheet, PublishedHoldings, SheetPart};
 use coppice_proof::Keccak;
 use coppice_protocol::SignedSheet;
-use futures::{StreamExt, TryStreamExt, stream};
 
 use crate::abi::{self, Bridge, Quorum};
 use crate::bridge::BridgeReader;
 use crate::chain::Block;
 use crate::error::Error;
+use crate::logs::lacking;
 use crate::transaction::Transaction;
 
-/// How many sheets' parts are asked for at once.
-const SHEETS_AT_ONCE: usize = 8;
+/// How many sheets' parts are asked for at once. So many hourly ones lie within one request's blocks.
+const SHEETS_AT_ONCE: usize = 16;
 
 /// A sheet that the bridge has taken.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -62,24 +64,29 @@ impl BridgeReader {
         if numbers.is_empty() {
             return Ok(Vec::new());
         }
-        let (first, last) = (*numbers.start(), *numbers.end());
+        // The state comes first, since the node may drop it while the logs are read.
+        let record = self.read(Bridge::checkpointsCall { number: *numbers.end() }, at).await?;
         let (address, blocks) = (self.contract().address, self.blocks(at).await?);
-        let is_first = |it: &Bridge::Posted| it.number == first;
-        let logs = self.chain().logs_back_to(address, [&[], &[]], blocks, is_first).await?;
-        let wanted = logs.into_iter().filter(|(it, _)| numbers.contains(&it.number));
-        let postings = Vec::from_iter(wanted.map(|(posted, log)| Posting {
-            sheet: posted.checkpoint.into(),
-            block: log.block_number.unwrap_or(at.number),
-        }));
-        let is_linked = postings.windows(2).all(|it| it[1].sheet.previous == it[0].sheet.hash());
-        if let (Some(oldest), Some(newest)) = (postings.first(), postings.last())
-            && (oldest.sheet.number, newest.sheet.number) == (first, last)
-            && is_linked
-            && self.has_sheet(&newest.sheet, at).await?
-        {
-            return Ok(postings);
+        let mut events = self.chain().events::<Bridge::Posted>(address, Vec::new(), blocks);
+        let mut postings = Vec::<Posting>::new();
+        for number in numbers.rev() {
+            let is_wanted = |it: &BalanceSheet| match postings.last() {
+                Some(next) => it.hash() == next.sheet.previous,
+                None => it.short_hash() == record.hash.0,
+            };
+            let posting = loop {
+                let event = events.earlier().await?.filter(|(it, _)| it.number >= number);
+                let (posted, log) =
+                    event.ok_or_else(|| lacking(format!("balance sheet {number}")))?;
+                let sheet = posted.checkpoint.into();
+                if is_wanted(&sheet) {
+                    break Posting { sheet, block: log.block_number.unwrap_or(at.number) };
+                }
+            };
+            postings.push(posting);
         }
-        Err(Error::Node(format!("its logs lack balance sheets {first} to {last}")))
+        postings.reverse();
+        Ok(postings)
     }
 
     /// The number of the last sheet that pays.
@@ -114,37 +121,64 @@ impl BridgeReader {
         number: u64,
         at: Block,
     ) -> Result<(), Error> {
+        let deployed_in = *self.blocks(at).await?.start();
         let postings = self.sheets(holdings.sheet().number + 1..=number, at).await?;
-        let read =
-            |it: Posting| async move { self.parts(it, at).await.map(|parts| (it.sheet, parts)) };
-        let mut sheets = stream::iter(postings).map(read).buffered(SHEETS_AT_ONCE);
-        while let Some((sheet, parts)) = sheets.try_next().await? {
-            let next = holdings.after(sheet, &parts);
-            *holdings = next.map_err(|flaw| Error::FalseSheet(sheet.number, flaw))?;
+        for postings in postings.chunks(SHEETS_AT_ONCE) {
+            let published = self.published(postings, deployed_in).await?;
+            for &Posting { sheet, .. } in postings {
+                let next = holdings.after(sheet, &parts_of(&sheet, &published));
+                *holdings = next.map_err(|flaw| Error::FalseSheet(sheet.number, flaw))?;
+            }
         }
         Ok(())
     }
 
     /// The parts that a posted sheet names. Anybody can publish others, which are never read.
     pub async fn parts(&self, posting: Posting, at: Block) -> Result<Vec<SheetPart>, Error> {
-        let (address, blocks) =
-            (self.contract().address, *self.blocks(at).await?.start()..=posting.block);
-        let (mut link, mut parts) = (posting.sheet.changes, Vec::new());
-        while link != Keccak::ZERO {
-            let (topic, any) = ([abi::word(link)], |_: &Bridge::Published| true);
-            let logs =
-                self.chain().logs_back_to(address, [&topic, &[]], blocks.clone(), any).await?;
-            let mut found = logs.into_iter().map(|(it, _)| SheetPart {
-                previous: abi::our_hash(it.previous),
-                packed: it.leaves.into(),
-            });
-            let part = found.find(|it| it.link() == link);
-            let part =
-                part.ok_or_else(|| Error::Node("its logs lack a sheet's holdings".into()))?;
-            link = part.previous;
-            parts.push(part);
-        }
-        parts.reverse();
-        Ok(parts)
+        let deployed_in = *self.blocks(at).await?.start();
+        Ok(parts_of(&posting.sheet, &self.published(&[posting], deployed_in).await?))
     }
+
+    /// All parts of these `postings`, by their links. Each round finds one more of every sheet.
+    async fn published(
+        &self,
+        postings: &[Posting],
+        deployed_in: u64,
+    ) -> Result<BTreeMap<Keccak, SheetPart>, Error> {
+        let blocks = deployed_in..=postings.last().map_or(0, |it| it.block);
+        let mut links = BTreeSet::from_iter(postings.iter().map(|it| it.sheet.changes));
+        let mut found = BTreeMap::new();
+        loop {
+            links.retain(|link| *link != Keccak::ZERO && !found.contains_key(link));
+            if links.is_empty() {
+                return Ok(found);
+            }
+            let (address, topics) =
+                (self.contract().address, links.iter().copied().map(abi::word).collect());
+            let mut events =
+                self.chain().events::<Bridge::Published>(address, topics, blocks.clone());
+            let mut wanted = std::mem::take(&mut links);
+            while !wanted.is_empty() {
+                let (event, _) =
+                    events.earlier().await?.ok_or_else(|| lacking("a sheet's holdings"))?;
+                let part = SheetPart {
+                    previous: abi::our_hash(event.previous),
+                    packed: event.leaves.into(),
+                };
+                let link = part.link();
+                if wanted.remove(&link) {
+                    links.insert(part.previous);
+                    found.insert(link, part);
+                }
+            }
+        }
+    }
+}
+
+/// A `sheet`'s parts in their order, out of those that were `published`.
+fn parts_of(sheet: &BalanceSheet, published: &BTreeMap<Keccak, SheetPart>) -> Vec<SheetPart> {
+    let back = successors(published.get(&sheet.changes), |it| published.get(&it.previous));
+    let mut parts = Vec::from_iter(back.cloned());
+    parts.reverse();
+    parts
 }

@@ -2,6 +2,7 @@
 
 use std::sync::{Arc, OnceLock};
 
+use alloy_consensus::Transaction as _;
 use alloy_primitives::{Bytes, TxKind};
 use alloy_provider::Provider;
 use alloy_rpc_types_eth::TransactionRequest;
@@ -57,6 +58,17 @@ impl Transaction {
     fn request(&self, sender: Address) -> TransactionRequest {
         let request = TransactionRequest { to: Some(self.to), ..TransactionRequest::default() };
         request.from(abi::address(sender)).input(self.input.clone().into())
+    }
+
+    /// Whether a `mined` transaction is this one, perhaps with bytes appended that a contract ignores.
+    pub(crate) fn is_in(&self, mined: &alloy_rpc_types_eth::Transaction) -> bool {
+        mined.kind() == self.to && mined.input().starts_with(&self.input)
+    }
+
+    /// The same call with eight random bytes appended, so that no other run's is equal to it.
+    pub(crate) fn marked(&self) -> Self {
+        let input = [&self.input[..], &rand::random::<[u8; 8]>()].concat().into();
+        Self { input, ..self.clone() }
     }
 
     /// For one that the contract would carry out twice. Signed under one nonce only, it cannot be.

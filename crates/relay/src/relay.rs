@@ -53,6 +53,8 @@ pub struct Relay<S = Client> {
     mature: Option<PublishedHoldings>,
     /// The number of the last sheet that has been reported, or was finalized at the start.
     reported: Option<u64>,
+    /// The finalized block at which its chores have failed, and why. They wait for the next.
+    hindered: Option<(Block, Error)>,
 }
 
 /// What one look has found.
@@ -66,12 +68,14 @@ pub struct RelayStep {
     pub is_behind: bool,
     /// What the relay has left for gas, in wei.
     pub ether: u128,
+    /// Why it cannot report sheets or claim burnt tokens for now. That holds up no posting.
+    pub hindrance: Option<Error>,
 }
 
 impl<S: Sheets> Relay<S> {
     /// It asks nobody anything yet.
     pub fn new(source: S, poster: Poster, bridge: BridgeReader) -> Self {
-        Self { source, poster, bridge, in_hand: None, mature: None, reported: None }
+        Self { source, poster, bridge, in_hand: None, mature: None, reported: None, hindered: None }
     }
 
     /// Steps for ever, and tells the `listener` what each step has found.
@@ -85,21 +89,36 @@ impl<S: Sheets> Relay<S> {
         }
     }
 
-    /// Sends the next transaction, if one is wanted.
+    /// Sends the next transaction, if one is wanted. Posting needs only the latest state, so it goes on while
+    /// the node lacks logs, or has dropped the finalized state because Ethereum finalizes nothing.
     pub async fn step(&mut self) -> Result<RelayStep, Error> {
-        let (finalized, latest) =
-            (self.bridge.chain().finalized().await?, self.poster.latest().await?);
+        let chain = self.bridge.chain().clone();
+        let (finalized, latest) = (chain.finalized().await?, self.poster.latest().await?);
         let state = self.bridge.live_state(latest).await?;
+        let ether = chain.ether(self.poster.sender(), latest).await?;
+        self.hindered.take_if(|(block, _)| *block != finalized);
+        let mut posted = Vec::new();
+        let mut chores = match &self.hindered {
+            Some((_, error)) => Err(error.clone()),
+            None => self.newly_posted(finalized).await.map(|it| posted = it),
+        };
+        // One that starts without the finalized state reports the sheets that come from now on.
+        self.reported.get_or_insert(state.posted.number);
+        let is_behind = !state.is_frozen && self.post(state, latest).await?;
+        if chores.is_ok() && !is_behind && !state.is_frozen {
+            chores = self.burn(finalized, latest).await;
+        }
+        self.reported = self.reported.max(posted.last().map(|it| it.sheet.number));
+        let hindrance = chores.err();
+        self.hindered = hindrance.clone().map(|it| (finalized, it));
+        Ok(RelayStep { posted, state, is_behind, ether, hindrance })
+    }
+
+    /// The sheets that have been finalized since the last report.
+    async fn newly_posted(&mut self, finalized: Block) -> Result<Vec<Posting>, Error> {
         let sure = self.bridge.state(finalized).await?.map_or(0, |it| it.posted.number);
         let reported = *self.reported.get_or_insert(sure);
-        let posted = self.bridge.sheets(reported + 1..=sure, finalized).await?;
-        let ether = self.bridge.chain().ether(self.poster.sender(), latest).await?;
-        let is_behind = !state.is_frozen && self.post(state, latest).await?;
-        if !is_behind && !state.is_frozen && sure > 0 {
-            self.burn(finalized, latest).await?;
-        }
-        self.reported = Some(reported.max(sure));
-        Ok(RelayStep { posted, state, is_behind, ether })
+        Ok(self.bridge.sheets(reported + 1..=sure, finalized).await?)
     }
 
     /// Says whether there is a sheet to post.
@@ -124,7 +143,7 @@ impl<S: Sheets> Relay<S> {
         }
         let transaction = self.bridge.next_to_post(signed, parts, at).await?;
         let offered = self.poster.offer(&transaction, at).await;
-        if offered.is_err() {
+        if offered.as_ref().is_err_and(|it| !it.is_transient()) {
             self.in_hand = None;
         }
         Ok(offered.map(|()| true)?)
@@ -132,6 +151,9 @@ impl<S: Sheets> Relay<S> {
 
     /// Nobody else has a reason to claim for the dead address.
     async fn burn(&mut self, finalized: Block, latest: Block) -> Result<(), Error> {
+        if self.reported == Some(0) {
+            return Ok(());
+        }
         let holdings = match &mut self.mature {
             Some(holdings) => holdings,
             none => none.insert(self.bridge.holdings(0, finalized).await?),

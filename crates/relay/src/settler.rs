@@ -5,7 +5,7 @@ use std::convert::Infallible;
 use std::time::Duration;
 
 use coppice_client::Client;
-use coppice_ethereum::{Block, Poster, RollupHead, RollupReader, Transaction};
+use coppice_ethereum::{Block, FinalHead, Poster, RollupHead, RollupReader, Transaction};
 use coppice_market::{Admission, committee_hash};
 use coppice_proof::{Address, Keccak, RollupName, Sequence};
 use coppice_protocol::Certificate;
@@ -34,8 +34,8 @@ pub struct Settler {
     /// The contract's members, once found, with certificates of theirs.
     committee: BTreeSet<Address>,
     certificates: BTreeMap<Sequence, Certificate>,
-    /// The last finalized block whose batches have been reported.
-    reported: u64,
+    /// How far its settled batches have been reported.
+    reported: FinalHead,
 }
 
 /// A batch that a finalized block has settled.
@@ -70,7 +70,9 @@ impl Settler {
             let reader = RollupReader::at(chain.clone(), contract, network, name);
             let read = try_join!(chain.finalized(), reader);
             match poster.bear(read, coppice_ethereum::Error::is_transient)? {
-                Some((finalized, contract)) => break (finalized.number, contract),
+                Some((finalized, contract)) => {
+                    break (FinalHead { block: finalized.number, next: None }, contract);
+                }
                 None => poster.pause().await,
             }
         };
@@ -122,12 +124,14 @@ impl Settler {
             (self.poster.chain().finalized().await?, self.poster.latest().await?);
         let gone = coppice_ethereum::Error::NoContract(self.contract.address);
         let head = self.contract.head(latest).await?.ok_or(gone)?;
-        let first = self.contract.head(finalized).await?.map_or(Sequence(0), |it| it.next);
-        let settled = self.contract.settled(self.reported + 1..=finalized.number).await?;
+        // Sending needs neither the finalized state nor logs, so a lack of those fails the step only after it.
+        let since = self.contract.settled_since(self.reported, finalized).await;
+        let (reported, settled) = since.clone().unwrap_or((self.reported, Vec::new()));
+        let first = reported.next.unwrap_or(head.next);
         self.lineage.refresh(&self.client, self.name, first.min(head.next)).await?;
         let mut line = self.lineage.line(first.min(head.next));
         line.retain(|it| it.batch.sequence < self.end);
-        let waiting = line.len();
+        let waiting = line.len().max(reported.next.is_none().into());
         line.retain(|it| it.batch.sequence >= head.next);
 
         match self.send(head, &line, latest).await {
@@ -135,7 +139,7 @@ impl Settler {
             Err(Error::Mismatch(_)) if first < head.next || !settled.is_empty() => {}
             sent => sent?,
         }
-        self.reported = self.reported.max(finalized.number);
+        (self.reported, _) = since?;
         let settled = settled.into_iter().map(|(sequence, block)| Settled { sequence, block });
         Ok(SettlerStep { settled: settled.collect(), waiting })
     }

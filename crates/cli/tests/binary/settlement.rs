@@ -4,7 +4,7 @@ use std::thread;
 
 use coppice_ethereum::LocalChain;
 use coppice_lab::live::cluster::PortBlock;
-use coppice_testbed::CONTRACT_TOOLS as TOOLS;
+use coppice_testbed::{BadProvider, CONTRACT_TOOLS as TOOLS, Habits};
 use nix::sys::signal::Signal;
 use serde_json::{Value, json};
 use tokio::runtime::Runtime;
@@ -205,6 +205,32 @@ fn settling_leaves_orphans_out_and_stops_where_the_contract_would_refuse() {
     let heir = contract_of(&operator, "kestrel --from 7");
     operator.run(&settle.replace(&contract, &heir));
     assert_eq!(anvil.settled(&heir), [7]);
+}
+
+#[test]
+fn the_settler_sends_without_the_finalized_state_and_reports_only_what_logs_have_shown() {
+    let Some(anvil) = Anvil::start() else { return };
+    let network = Network::start(1);
+    let (operator, _prover) = (operator(&anvil, &network, "kestrel"), network.prover());
+    let habits = Habits { hides_receipts: true, ..Habits::default() };
+    let provider = anvil.runtime.block_on(BadProvider::before(&anvil.chain, habits));
+    let through = format!("--ethereum-url {}", provider.url());
+    let contract = contract_of(&operator, &format!("kestrel {through}"));
+    let settle = format!("coppice rollup settle kestrel --contract {contract} {through}");
+
+    let last_finalized = Some(number(&anvil.request("eth_blockNumber", json!([]))));
+    provider.behave(Habits { last_finalized, states: Some(128), ..habits });
+    anvil.request("anvil_mine", json!([150]));
+    operator.run("coppice batch submit batch.txt --wait");
+    let settler = operator.start(&settle);
+    eventually("the batch is mined", || anvil.settled(&contract) == [0]);
+    provider.behave(habits);
+    settler.read_until("kestrel/0 settled in block ");
+
+    provider.behave(Habits { log_lag: 40, ..habits });
+    operator.run("coppice batch submit batch.txt --wait");
+    let said = operator.run(&format!("{settle} --timeout 2m"));
+    assert!(said.starts_with("kestrel/1 settled in block "), "{said}");
 }
 
 #[test]

@@ -4,7 +4,9 @@
 
 mod books;
 mod deposits;
+mod outages;
 mod payouts;
 mod posting;
+mod providers;
 mod watching;
 mod world;

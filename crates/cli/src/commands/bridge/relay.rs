@@ -48,8 +48,15 @@ pub(crate) async fn run(arguments: Arguments, output: Output) -> Outcome {
         (Gauges::serve("coppice_relay", metrics_listen, output).await?, StopSignals::listen()?);
     let text = format!("Relaying to the bridge at {address}, with the ether of {sender}.");
     output.print_event(&json!({ "bridge": address, "sender": sender }), text);
+    let mut told = None;
     let relay = Relay::new(client, poster, bridge).follow(|step| {
-        gauges.note(step.map(|RelayStep { posted, is_behind, ether, .. }| {
+        gauges.note(step.map(|RelayStep { posted, is_behind, ether, hindrance, .. }| {
+            if let Some(reason) = hindrance.as_ref().filter(|_| hindrance != told) {
+                tracing::warn!(
+                    "posting goes on, but reporting it or claiming burnt tokens fails: {reason}"
+                );
+            }
+            told = hindrance;
             for Posting { sheet, block } in posted {
                 let text = format!("balance sheet {} posted in block {block}", sheet.number);
                 output.print_event(&json!({ "sheet": sheet.number, "block": block }), text);

@@ -41,7 +41,9 @@ pub(crate) async fn run(
         let _progress = output.spinner("waiting for a balance sheet with the cash-out to mature");
         until_mature(&mut poster, &bridge, holding).await?;
     }
-    let is_frozen = bridge.live_state(bridge.chain().latest().await?).await?.is_frozen;
+    let state =
+        poster.persist(|| async { bridge.live_state(bridge.chain().latest().await?).await });
+    let is_frozen = state.await?.is_frozen;
     let paid = pay_out(&mut poster, &bridge, Payout::Claim, Some(owner)).await?;
     let sheet = paid.sheet;
     let nothing =
@@ -55,7 +57,9 @@ pub(crate) async fn run(
 
 /// Ends once a mature sheet has all that the `holding` has cashed out, or a freeze means that none will.
 async fn until_mature(poster: &mut Poster, bridge: &BridgeReader, holding: Holding) -> Outcome {
-    let mut mature = bridge.holdings(0, poster.latest().await?).await?;
+    let first =
+        poster.persist(|| async { bridge.holdings(0, bridge.chain().latest().await?).await });
+    let mut mature = first.await?;
     // It goes by finalized blocks, so that no reorg takes back a sheet that it has read.
     let mut is_over = async || {
         let at = bridge.chain().finalized().await?;
@@ -64,12 +68,18 @@ async fn until_mature(poster: &mut Poster, bridge: &BridgeReader, holding: Holdi
         let due = mature.proof(holding.owner).map_or(Amount::ZERO, |(it, _)| it.cashed_out);
         Ok(state.is_frozen || due >= holding.cashed_out)
     };
+    let mut told = None;
     loop {
         match is_over().await {
             Ok(true) => return Ok(()),
             Err(error) if !error.is_transient() => return Err(error.into()),
-            _ => poster.pause().await,
+            // The wait takes a day, so it outlasts any outage. But missing logs may never come.
+            Err(error) if told.replace(error.clone()).as_ref() != Some(&error) => {
+                tracing::warn!("will try again: {error}");
+            }
+            _ => {}
         }
+        poster.pause().await;
         // This only paces the pause.
         _ = poster.latest().await;
     }
