@@ -10,9 +10,11 @@ use std::time::Duration;
 use alloy_primitives::hex;
 use alloy_provider::RootProvider;
 use alloy_provider::transport::layers::{RateLimitRetryPolicy, RetryBackoffLayer, RetryPolicy};
-use alloy_provider::transport::{RpcError, TransportError};
+use alloy_provider::transport::{RpcError, Transport, TransportError, TransportFut};
 use alloy_rpc_client::ClientBuilder;
 use tokio::time::{Instant, sleep};
+use tower::layer::layer_fn;
+use tower::service_fn;
 
 use crate::abi;
 use crate::error::Error;
@@ -55,10 +57,24 @@ impl Node {
             client.build().map_err(|it| Error::Unreachable(it.without_url().to_string()))?;
         // The provider's budget is not known, so the policy alone sets each pause.
         let retries = RetryBackoffLayer::new_with_policy(RETRIES, 0, u64::MAX, WhileBusy);
-        let client =
-            ClientBuilder::default().layer(retries).http_with_client(client, url.0.clone());
+        let layers = ClientBuilder::default().layer(retries);
+        let layers = layers.layer(layer_fn(|inner| without_secret(url.clone(), inner)));
+        let client = layers.http_with_client(client, url.0.clone());
         Ok(Self(RootProvider::new(client)))
     }
+}
+
+/// A node's own words go into logs and a coordinator's public status, and may repeat its `url`.
+fn without_secret(url: NodeUrl, inner: impl Transport + Clone) -> impl Transport + Clone {
+    service_fn(move |request| -> TransportFut<'static> {
+        let (url, mut inner) = (url.clone(), inner.clone());
+        Box::pin(async move {
+            let answer = inner.call(request).await?;
+            let Some(mut error) = answer.as_error().cloned() else { return Ok(answer) };
+            error.message = url.redact(&error.message).into();
+            Err(RpcError::ErrorResp(error))
+        })
+    })
 }
 
 /// Repeats an `attempt` at several reads, until the node has failed it for longer than `patience`.
@@ -87,7 +103,14 @@ where
 
 /// Whether a node's `reason` for refusing a transaction is that it offers too little.
 pub(crate) fn is_underpriced(reason: &str) -> bool {
-    let words = ["underpriced", "feetoolow", "replacementnotallowed", "couldnotreplace", "minimum"];
+    let words = [
+        "underpriced",
+        "feetoolow",
+        "replacementnotallowed",
+        "couldnotreplace",
+        "belowminimum",
+        "minimumgasprice",
+    ];
     has_any(reason, &words)
 }
 
@@ -131,9 +154,12 @@ impl RetryPolicy for WhileBusy {
             RpcError::ErrorResp(it) if has_any(&it.message, &["results", "range", "notfound"]) => {
                 false
             }
-            _ => {
-                revert_data(error).is_none() && RateLimitRetryPolicy::default().should_retry(error)
+            _ if revert_data(error).is_some() => false,
+            // Alloy hides the status of an answer that has a JSON-RPC error in it.
+            RpcError::ErrorResp(it) if has_any(&it.message, &["ratelimit", "toomanyrequests"]) => {
+                true
             }
+            _ => RateLimitRetryPolicy::default().should_retry(error),
         }
     }
 
@@ -226,7 +252,8 @@ mod tests {
 
     #[test]
     fn a_rate_limit_is_waited_out_and_a_limit_on_logs_is_not() {
-        assert!(WhileBusy.should_retry(&failure(429, "Too Many Requests", None)));
+        assert!(WhileBusy.should_retry(&failure(429, "slow down", None)));
+        assert!(WhileBusy.should_retry(&failure(-32_029, "Too Many Requests", None)));
         assert!(WhileBusy.should_retry(&failure(
             -32_005,
             "project ID request rate exceeded",

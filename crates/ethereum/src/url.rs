@@ -17,6 +17,19 @@ pub struct NodeUrl(pub(crate) Url);
 #[error("an Ethereum node's URL looks like http://127.0.0.1:8545 or https://host/path")]
 pub struct InvalidUrl;
 
+impl NodeUrl {
+    /// A `text` without the parts of the URL that may be a key. Shorter ones, such as `v2`, are none.
+    pub(crate) fn redact(&self, text: &str) -> String {
+        const SHORTEST_KEY: usize = 6;
+        let Self(url) = self;
+        let parts =
+            [url.username(), url.password().unwrap_or(""), url.path(), url.query().unwrap_or("")];
+        let words = parts.into_iter().flat_map(|it| it.split(['/', '&', '=']));
+        let keys = words.filter(|it| it.len() >= SHORTEST_KEY);
+        keys.fold(text.into(), |text, key| text.replace(key, "***"))
+    }
+}
+
 impl FromStr for NodeUrl {
     type Err = InvalidUrl;
 

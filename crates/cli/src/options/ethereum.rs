@@ -44,6 +44,11 @@ impl EthereumOptions {
     }
 }
 
+/// For work that the contract does only once, however often it is asked.
+pub(crate) fn safe_to_repeat(error: coppice_ethereum::Error) -> Failure {
+    Failure::from(error).if_unanswered("What was sent may yet be mined. It is safe to repeat this.")
+}
+
 pub(crate) fn bridge_in(genesis: &GenesisFile) -> Outcome<BridgeFounding> {
     let advice = "this network was founded without a bridge, so its money is play money";
     genesis.market().bridge.ok_or_else(|| Failure::bad_input("no_bridge", advice))

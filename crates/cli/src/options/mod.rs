@@ -23,7 +23,7 @@ pub(crate) use backend::BackendOptions;
 pub(crate) use backend_names::misnamed_backend;
 pub(crate) use batch::{BatchFlags, PreparedBatch, batch_size_limit};
 pub(crate) use card::parse_card;
-pub(crate) use ethereum::{BridgeOptions, EthereumOptions, GasOptions, bridge_in};
+pub(crate) use ethereum::{BridgeOptions, EthereumOptions, GasOptions, bridge_in, safe_to_repeat};
 pub(crate) use keystore::{KeystoreOptions, Wallets, Whose};
 pub(crate) use leaf_work::LeafWorkOptions;
 pub(crate) use network::NetworkOptions;

@@ -124,3 +124,21 @@ async fn a_node_that_fails_is_reported_without_the_secret_in_its_url() {
     };
     tokio::select! { _ = async { tokio::join!(failure("http"), failure("https")) } => {}, () = refuse => {} }
 }
+
+#[tokio::test]
+async fn a_node_that_repeats_the_secret_in_its_url_is_not_quoted_on_it() {
+    let node = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let place = node.local_addr().unwrap();
+    let url = format!("http://me:secret1@{place}/v2/secret2?key=secret3").parse().unwrap();
+    let refuse = async {
+        let (mut stream, _) = node.accept().await.unwrap();
+        _ = stream.read(&mut [0; 4096]).await;
+        let error = r#"{"code":-32002,"message":"bad key: secret1, /v2/secret2?key=secret3"}"#;
+        let body = format!(r#"{{"jsonrpc":"2.0","id":0,"error":{error}}}"#);
+        let answer = format!("HTTP/1.1 401 No\r\ncontent-length: {}\r\n\r\n{body}", body.len());
+        stream.write_all(answer.as_bytes()).await.unwrap();
+        stream
+    };
+    let (connected, _stream) = tokio::join!(Chain::connect(&url, None), refuse);
+    assert_eq!(connected.unwrap_err(), Error::Node("bad key: ***, /v2/***?key=***".into()));
+}

@@ -8,7 +8,9 @@ use coppice_protocol::GenesisFile;
 use serde_json::json;
 
 use crate::failure::Outcome;
-use crate::options::{EthereumOptions, GasOptions, KeystoreOptions, bridge_in, parse_seconds};
+use crate::options::{
+    EthereumOptions, GasOptions, KeystoreOptions, bridge_in, parse_seconds, safe_to_repeat,
+};
 use crate::output::Output;
 
 const EXAMPLES: &str = "\
@@ -52,7 +54,7 @@ pub(crate) async fn run(arguments: Arguments, output: Output) -> Outcome {
     let chain = ethereum.connect(Some(founding.contract.chain_id)).await?;
     let mut poster = gas.poster(&chain, keystore.unlock()?, output);
     let founders = file.coordinators.iter().map(|it| it.address).collect();
-    deploy_bridge(&mut poster, founding, &founders, terms).await?;
+    deploy_bridge(&mut poster, founding, &founders, terms).await.map_err(safe_to_repeat)?;
     let (address, network) = (founding.contract.address, file.id());
     output.once_applied().print(
         &json!({ "bridge": founding.contract, "network": network, "terms": terms }),

@@ -3,7 +3,7 @@
 use coppice_ethereum::{Payout, pay_out};
 
 use crate::failure::Outcome;
-use crate::options::{BridgeOptions, GasOptions, Whose};
+use crate::options::{BridgeOptions, GasOptions, Whose, safe_to_repeat};
 use crate::output::Output;
 use crate::payout;
 
@@ -37,7 +37,8 @@ pub(crate) async fn run(
     let owner = if all { None } else { Some(whose.address()?) };
     let bridge = bridge.reader().await?;
     let mut poster = gas.poster(bridge.chain(), whose.keystore.unlock()?, output);
-    let paid = pay_out(&mut poster, &bridge, Payout::Escape, owner).await?;
+    let paid =
+        pay_out(&mut poster, &bridge, Payout::Escape, owner).await.map_err(safe_to_repeat)?;
     let whom = owner.map_or("anybody".into(), |it| it.to_string());
     payout::report(&paid, &format!("The bridge owes nothing more to {whom}."), output)
 }

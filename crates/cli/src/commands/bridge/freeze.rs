@@ -4,7 +4,7 @@ use coppice_ethereum::freeze;
 use serde_json::json;
 
 use crate::failure::{Failure, Outcome};
-use crate::options::{BridgeOptions, GasOptions, KeystoreOptions};
+use crate::options::{BridgeOptions, GasOptions, KeystoreOptions, safe_to_repeat};
 use crate::output::Output;
 
 const EXAMPLES: &str = "\
@@ -41,9 +41,9 @@ pub(crate) async fn run(arguments: Arguments, output: Output) -> Outcome {
         );
         return Err(Failure::bad_input("not_confirmed", advice));
     }
-    let finalized =
-        freeze(&mut gas.poster(bridge.chain(), keystore.unlock()?, output), &bridge).await?;
-    let sheet = bridge.last_mature(finalized).await?;
+    let mut poster = gas.poster(bridge.chain(), keystore.unlock()?, output);
+    let finalized = freeze(&mut poster, &bridge).await.map_err(safe_to_repeat)?;
+    let sheet = poster.persist(|| bridge.last_mature(finalized)).await.map_err(safe_to_repeat)?;
     let text = format!("The bridge at {address} is frozen. It pays by balance sheet {sheet}.");
     output.once_applied().print(&json!({ "bridge": address, "sheet": sheet }), text);
     output.hint(format!("bridge escape --all --bridge {address}"));

@@ -4,7 +4,7 @@ use coppice_ethereum::{BridgeReader, Error, Payout, Poster, pay_out};
 use coppice_market::{Amount, Holding};
 
 use crate::failure::Outcome;
-use crate::options::{BridgeOptions, GasOptions, Whose};
+use crate::options::{BridgeOptions, GasOptions, Whose, safe_to_repeat};
 use crate::output::Output;
 use crate::payout;
 
@@ -44,7 +44,8 @@ pub(crate) async fn run(
     let state =
         poster.persist(|| async { bridge.live_state(bridge.chain().latest().await?).await });
     let is_frozen = state.await?.is_frozen;
-    let paid = pay_out(&mut poster, &bridge, Payout::Claim, Some(owner)).await?;
+    let paid =
+        pay_out(&mut poster, &bridge, Payout::Claim, Some(owner)).await.map_err(safe_to_repeat)?;
     let sheet = paid.sheet;
     let nothing =
         format!("{owner} has nothing to claim by balance sheet {sheet}, the last that is mature.");
