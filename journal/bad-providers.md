@@ -37,6 +37,17 @@ Alloy's layer repeats one request while the provider is busy: HTTP 429 and 5xx, 
 
 Providers share no code for a range of logs that is too wide. So the width halves at any failure, and grows by an eighth at each success. With only the halving, stray errors would shrink it to one block for good.
 
+## A claim on an old bridge
+
+One `wallet claim`, with hourly sheets of one part each, 300 blocks apart. The sheets were really posted on anvil, and a proxy gave their logs those heights and counted. Each figure is one run, of a debug build on a busy machine.
+
+| the bridge's age | requests in 0.4.0, with no limit | requests now | at 25 a second: time, and requests refused |
+|---|---|---|---|
+| A day | 104 | 61 | 2.4 s, 29 |
+| A year | 18,109 | 1,140 | 46 s, 549 |
+
+Of the year's, 1,074 are searches of logs: one pass for the sheets, and one for their parts. Each further part that sheets have adds a pass.
+
 ## Limits
 
 - No real client or provider was tried. `testing/testbed/src/provider.rs` follows their documents.

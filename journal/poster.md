@@ -52,7 +52,7 @@ with ten blocks a second. Nothing was timed against the number of sheets.
 
 ## Limits
 
-- Every claim reads all sheets since the deployment. A year has 8,760.
+- Every claim reads all sheets since the deployment. A year has 8,760, and [takes 1,140 requests](bad-providers.md#a-claim-on-an-old-bridge).
 - Two commands with one wallet replace each other's transactions, and so does a command one that another program has left pending.
 - `bridge relay` and `bridge watch` end with status 5 if the Ethereum node fails as they start.
 - The trials know only anvil. No real client's limits on logs or rules of replacement were met. [A proxy](bad-providers.md) plays some.
