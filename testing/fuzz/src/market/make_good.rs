@@ -13,9 +13,34 @@ pub(super) struct TimesToMakeGood {
     /// Each claimed lease's expiry, and its last moment.
     leases: BTreeMap<LeaseId, (LeaseTime, LeaseTime)>,
     late: BTreeSet<BatchId>,
+    deadlines: BTreeMap<BatchId, Timestamp>,
+    /// Each claimed lease's deadline on the lease clock.
+    deadlines_at_claim: BTreeMap<LeaseId, LeaseTime>,
+    outages: Outages,
+}
+
+#[derive(Default)]
+struct Outages {
+    monotonic: Span,
+    latest_time: Timestamp,
+    step: Span,
+    /// Three steps after the last leap of either clock.
+    returned_by: LeaseTime,
 }
 
 impl TimesToMakeGood {
+    /// Call it after each command, before its events.
+    pub(super) fn follow_clocks(&mut self, market: &Market) {
+        // A stranger has been silent since the monotonic clock began.
+        let (monotonic, last) = (market.silence(Address::from([0xff; 20])), &mut self.outages);
+        let leap = (monotonic - last.monotonic).max(market.now() - last.latest_time);
+        if leap > last.step && last.latest_time > Timestamp::default() {
+            last.returned_by = market.lease_time() + last.step.scaled(3, 1);
+        }
+        (last.monotonic, last.latest_time) = (monotonic, market.now().max(last.latest_time));
+        last.step = market.rules().lease_clock_step;
+    }
+
     /// Takes in an `event`, before which these jobs had been `proved`.
     pub(super) fn follow(&mut self, event: &Event, proved: &BTreeSet<JobId>, market: &Market) {
         let now = market.lease_time();
@@ -29,13 +54,19 @@ impl TimesToMakeGood {
                 let time =
                     if has_time { self.rules[&lease].max(expires_at - now) } else { Span::ZERO };
                 self.leases.insert(lease, (expires_at, expires_at + time));
+                let left = self.deadlines[&lease.job.batch] - market.now();
+                self.deadlines_at_claim.insert(lease, now + left);
+            }
+            Event::Rollup(ref event) if event.change == BatchChange::Admitted => {
+                self.deadlines.insert(event.batch.admission.batch, event.batch.admission.deadline);
             }
             Event::Rollup(ref event) if event.change == BatchChange::Late => {
                 let batch = event.batch.admission.batch;
                 self.late.insert(batch);
                 for (id, (expiry, last)) in &mut self.leases {
                     if id.job.batch == batch && !proved.contains(&id.job) {
-                        *last = now.max(*expiry).min(*last);
+                        let spared = self.deadlines_at_claim[id].max(self.outages.returned_by);
+                        *last = now.max(spared).max(*expiry).min(*last);
                     }
                 }
             }

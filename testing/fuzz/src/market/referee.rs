@@ -31,6 +31,8 @@ pub(super) struct Referee {
     /// The abandons that came too early, and name no data.
     void: Vec<Signed<Abandon>>,
     custodies: Vec<Custody>,
+    /// By how much the monotonic clock has moved since the lease clock last did.
+    unfollowed: Span,
 }
 
 impl Referee {
@@ -53,6 +55,7 @@ impl Referee {
             accepted,
             void,
             custodies: Vec::new(),
+            unfollowed: Span::ZERO,
         }
     }
 
@@ -142,7 +145,7 @@ impl Referee {
     }
 
     fn follow(&mut self, command: &Command, before: Clocks, events: &[Event]) {
-        check_clocks(before, &self.market);
+        check_clocks(before, &mut self.unfollowed, &self.market);
         if events.iter().any(|event| matches!(event, Event::Amended(_))) {
             super::amendments::check(&self.first_rules, &self.market);
         }
@@ -291,11 +294,13 @@ impl Clocks {
     }
 }
 
-fn check_clocks(before: Clocks, market: &Market) {
+fn check_clocks(before: Clocks, unfollowed: &mut Span, market: &Market) {
     let after = Clocks::of(market);
     assert!(after.monotonic >= before.monotonic && after.lease_time >= before.lease_time);
     let (passed, step) = (after.monotonic - before.monotonic, after.lease_time - before.lease_time);
-    assert!(step <= passed.min(market.rules().lease_clock_step), "leases ran through an outage");
+    let owed = *unfollowed + passed;
+    assert!(step <= owed.min(market.rules().lease_clock_step), "leases ran through an outage");
+    *unfollowed = if step == Span::ZERO { owed } else { Span::ZERO };
     let most = |says: &dyn Fn(CoordinatorView) -> bool| {
         is_majority(market, |member| market.coordinator(member).is_some_and(says))
     };

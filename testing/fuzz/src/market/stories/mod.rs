@@ -73,6 +73,7 @@ impl Stories {
                 self.reserved.insert(batch, abandonment.reserved);
             }
         }
+        self.times.follow_clocks(market);
         for event in events {
             self.times.follow(event, &self.paid, market);
             match event {
