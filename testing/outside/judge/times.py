@@ -21,6 +21,9 @@ def deadlines(r, want):
         earliest = max(earliest, sent, *(f.end for f in r.outages if f.start + TOLD < sent < f.end))
         if kind(e.reason) == "reward": proved[batch_key(e.reason.reward.job.batch)] = earliest
         if r.true_clocks(earliest, earliest): want(e.time / 1000 > earliest - CLOCK_SLACK, "P49 an entry is not dated before it happened", e.serial, f"{earliest - e.time / 1000:.1f} s early", r.after(earliest))
+    for c in r.calls["unstored"]: proved[c.request] = max(proved[c.request], c.end)  # Nor did a batch's finality come before a majority had its proof,
+    for (name, n), b in sorted(r.finals.items()):  # or before that of the batch before it.
+        if before := r.finals.get((name, n - 1)): proved[key_of(b)] = max(proved[key_of(b)], proved[key_of(before)])
     for key, b in r.batches.items():
         window, deadline, final = r.rules(key).window, b.admission.deadline / 1000, b.HasField("finality")
         if r.rested: want(final or b.HasField("abandonment"), "P9 no batch is dropped", key)
@@ -29,6 +32,7 @@ def deadlines(r, want):
         if sealed := min(seals[key, b.data.digest], default=0):
             want(deadline > (sealed + window) / 1000 - CLOCK_SLACK, "P49 a batch gets its whole window", key, f"{(sealed + window) / 1000 - deadline:.1f} s short", r.after(sealed / 1000))
         if final: want(b.late == (b.finality.at > b.admission.deadline) or b.finality.at == b.admission.deadline, "P9 the late mark fits the dates", key)
+        if final: want(b.finality.at / 1000 > proved[key] - CLOCK_SLACK, "P49 no batch is dated before a majority could have had its proof", key, f"{proved[key] - b.finality.at / 1000:.1f} s early", r.after(proved[key]))
         if final and proved[key] > deadline + CLOCK_SLACK: want(b.late, "P9 a batch that is proved after its deadline is marked late", key, f"{proved[key] - deadline:.1f} s after", r.after(proved[key]))
     for c, now in sightings(r):
         key, deadline = key_of(now), now.admission.deadline / 1000
