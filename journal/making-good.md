@@ -101,7 +101,7 @@ Missing inputs excuse a give-back. They excuse silence only if they came back to
 | | |
 |---|---|
 | The last moment | The expiry, and then the lease's length again, or the rule `make_good` if that is more. The rule is five minutes. Zero gives no time at all, and is for tests |
-| In a late batch | If the batch goes late while any job of the lease is unproved, the last moment is then, or the expiry if that is later. Otherwise a prover could hold a finished proof back for nothing |
+| In a late batch | If the batch goes late while any job of the lease is unproved, the last moment is then, or the expiry if that is later. Otherwise a prover could hold a finished proof back for nothing. From 0.5.0 on, [outages since the claim are added](bugs/outage-took-the-time-to-make-good.md) |
 | The job | Waits for nobody. It is raced when it is due, and offered again at the expiry |
 | The record | Counts the miss as soon as it is known that no proof came before the expiry. Making good does not undo it |
 | A late proof | Is checked as any other, also after the batch is final or abandoned. It is paid only if it is the job's first. It binds its prover, so the winner's is of no help |

@@ -89,7 +89,9 @@ pub use amount::Amount;
 pub use backpressure::{Carried, Footprint, Space, Workload};
 pub use batch::{FailureReason, ObjectionSummary};
 pub use bridge::*;
-pub use clock::{JournalLoss, MAX_CLOCK_SKEW, MonotonicClock, Stagger};
+pub use clock::{
+    JournalLoss, LEAST_OUTAGE, MAX_CLOCK_SKEW, MonotonicClock, ROUNDS_TO_STEP, Stagger,
+};
 pub use command::*;
 pub use commands::custody::Custody;
 pub use contents::BatchContents;

@@ -50,6 +50,11 @@ impl Timestamp {
     /// The end of time.
     pub const MAX: Timestamp = Timestamp(u64::MAX);
 
+    /// The time `span` earlier.
+    pub fn before(self, span: Span) -> Timestamp {
+        Timestamp(self.0.saturating_sub(span.0))
+    }
+
     /// How far apart two times are.
     pub fn distance(self, other: Timestamp) -> Span {
         Span(self.0.abs_diff(other.0))

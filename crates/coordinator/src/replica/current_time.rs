@@ -1,8 +1,9 @@
 //! Whether the market's time is *current*: no older than the request that is to be judged by it.
 //!
 //! The time comes from readings in the log. After a pause, an outage or a correction of the clocks
-//! it is wrong for some rounds of them, and no node can notice every pause. So a node holds the
-//! market's time against its own wall clock before it signs a verdict, proposes an order or answers
+//! it is wrong for some rounds of them. The market knows that from the first fresh reading on, but
+//! other entries may come first, and no node can notice every pause. So a node holds the market's
+//! time against its own wall clock before it signs a verdict, proposes verdicts or an order, or answers
 //! a read, and waits while the two differ. Every majority of verdicts includes a right clock, so no
 //! batch is admitted or made final by a stale time. A wrong clock can only make its own node wait.
 //!
@@ -14,7 +15,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use coppice_market::{MAX_CLOCK_SKEW, Market, Timestamp};
+use coppice_market::{LEAST_OUTAGE, MAX_CLOCK_SKEW, Market, ROUNDS_TO_STEP, Timestamp};
 use coppice_proof::{Address, RollupName};
 use parking_lot::Mutex;
 use tokio::time::sleep;
@@ -22,9 +23,6 @@ use tokio::time::sleep;
 use super::Replica;
 use crate::machine::WallClock;
 
-/// The time steps after three rounds of fresh readings. It may first wait seven more, until the
-/// last reading of a coordinator that has gone silent is no longer recent.
-const ROUNDS_TO_STEP: u64 = 10;
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
 
 /// This node's wall clock, and how far the others have shown it to be wrong.
@@ -77,6 +75,12 @@ impl Replica {
             }
             sleep(POLL_INTERVAL).await;
         }
+    }
+
+    /// The earliest `asked_at` for work that ends now. By an earlier one, an outage in the middle of the
+    /// work would go unnoticed. By a later one, a slow log would be waited for twice.
+    pub(crate) fn since_any_outage(&self) -> Timestamp {
+        self.wall_time().before(LEAST_OUTAGE)
     }
 
     /// Waits until each open batch that was due before `asked_at` is marked late, in one `rollup` or all.

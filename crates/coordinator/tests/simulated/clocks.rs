@@ -106,6 +106,43 @@ async fn a_batch_that_is_proved_as_a_long_pause_ends_is_late() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_batch_whose_final_proof_is_stored_as_a_long_pause_ends_is_late() {
+    // The verdicts on its custody come at every point between two readings.
+    for phase in 0..5 {
+        let stage = Stage::new(3, 0, |_| {}).await;
+        let (prover, leases) = stage.lease_leaves("prover").await;
+        stage.disks.iter().for_each(|disk| disk.with(|it| it.sync_delay = SECOND / 100));
+        sleep(phase * SECOND / 50).await;
+        stage.deliver(0, &prover, leases[0].lease, proof_for(&leases[0])).await.unwrap();
+        stage.clocks.iter().for_each(|clock| clock.set_skew(DAY_MS));
+        sleep(SECOND).await;
+
+        let record = stage.nodes[0].reads.batch(first_batch()).await.unwrap().record;
+        assert!(record.late && record.finality.unwrap().at > record.admission.deadline);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_batch_whose_vetting_a_long_pause_interrupts_is_admitted_at_the_true_time() {
+    // The others sign at 50 ms, and the gateway has that at 80 ms. If its clock stays behind, they must notice.
+    for (pause_at_ms, gateway_skew) in [(65, DAY_MS), (40, 0)] {
+        let stage = Stage::new(3, 0, |_| {}).await;
+        *stage.network.distance.lock() = Duration::from_millis(30);
+        stage.disks.iter().for_each(|disk| disk.with(|it| it.sync_delay = SECOND / 50));
+        let pause = async {
+            sleep(Duration::from_millis(pause_at_ms)).await;
+            let skews = [gateway_skew, DAY_MS, DAY_MS];
+            stage.clocks.iter().zip(skews).for_each(|(clock, skew)| clock.set_skew(skew));
+            stage.clocks[1].true_time() + Span(DAY_MS as u64)
+        };
+        let submission = stage.submit(&stage.operator, transactions().bytes().clone());
+        let (receipt, back_at) = tokio::join!(submission, pause);
+        let Ok(Receipt::Admitted(admission)) = receipt else { panic!("{receipt:?}") };
+        assert!(admission.admitted_at >= back_at, "a pause at {pause_at_ms} ms");
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn an_overdue_batch_is_not_shown_as_on_time_as_a_long_pause_ends() {
     let (stage, ..) = paused_past_the_deadline(&[]).await;
     assert!(stage.nodes[0].reads.batch(first_batch()).await.unwrap().record.late);

@@ -19,6 +19,9 @@ use crate::{Quorum, Reading, Span, Timestamp};
 /// A wall clock that is further than this from the market's time is off. It is half of the second
 /// within which the time is promised to be right: readings take the rest to reach the log.
 pub const MAX_CLOCK_SKEW: Span = Span(500);
+/// The time steps after three rounds of fresh readings. It may first wait seven more, until the
+/// last reading of a coordinator that has gone silent is no longer recent.
+pub const ROUNDS_TO_STEP: u64 = 10;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct WallTime {
@@ -70,6 +73,11 @@ impl WallTime {
             Off { direction, from: run.map_or(place, |run| run.from), until: last.place }
         });
         *last = Sample { time: reading.time, place, off };
+    }
+
+    /// Whether the member's latest reading showed the time.
+    pub(super) fn is_level(&self, member: Address) -> bool {
+        self.samples.get(&member).is_some_and(|sample| sample.off.is_none())
     }
 
     /// Moves the time as far as the samples allow.

@@ -111,7 +111,7 @@ impl Market {
         }
     }
 
-    /// Under a new quorum, verdicts that were too few may be a majority's.
+    /// Finalizes what a new quorum, or the end of a doubt about the time, now allows.
     pub(crate) fn recount_custody(&mut self) {
         for rollup in BTreeSet::from_iter(self.custodians.keys().map(|batch| batch.rollup)) {
             self.finalize_agreed(rollup);

@@ -11,6 +11,7 @@ impl Market {
             return Err(Refusal::StaleReading { expected });
         }
         let (before, lease_before) = (self.now(), self.lease_time());
+        let was_in_doubt = self.clock.is_in_doubt();
         if self.clock.advance(reading, &self.rules) {
             self.scheduler.spare_leases(self.clock.returned_by());
         }
@@ -21,6 +22,9 @@ impl Market {
         self.mark_late();
         let (time, lease) = (self.clock.now(), self.clock.lease_time());
         self.scheduler.tick(Now { time, lease, queue_delay: self.backpressure.queue_delay() });
+        if was_in_doubt && !self.clock.is_in_doubt() {
+            self.recount_custody();
+        }
         self.ring_alarms();
         self.end_rests();
         self.enact_due_amendments();

@@ -6,7 +6,8 @@
 //!
 //! Nothing waits for such a proof: the job is offered again, and the miss is on the record. It is paid only if
 //! it is the job's first. The time ends when the batch goes late with the job unproved, or a prover could
-//! hold a finished proof back, at no cost, until the deadline had passed.
+//! hold a finished proof back, at no cost, until the deadline had passed. But an outage takes no time from a lease,
+//! so each lease has the deadline on the lease clock.
 
 use coppice_proof::BatchId;
 
@@ -40,12 +41,13 @@ impl Lease {
             .then(|| OwedLease { assignment: self.assignment(id, batch), make_good_until })
     }
 
-    fn end_time_to_make_good(&mut self, now: LeaseTime) {
+    fn end_time_to_make_good(&mut self, earliest: LeaseTime) {
         if let State::Held { claimed, .. }
         | State::Expired { claimed, .. }
         | State::GivenBack { claimed, .. } = &mut self.state
         {
-            claimed.make_good_until = now.clamp(claimed.term.expires_at, claimed.make_good_until);
+            let end = earliest.max(claimed.batch_due_at);
+            claimed.make_good_until = end.clamp(claimed.term.expires_at, claimed.make_good_until);
         }
     }
 }
@@ -70,14 +72,16 @@ impl Market {
         self.backpressure.cut_off(claimed.term, now).max(claimed.make_good_until)
     }
 
-    /// No lease on an unproved job of this batch, which has just gone late, can be made good from now on.
+    /// No lease on an unproved job of this batch, which has just gone late, can be made good from now on,
+    /// save for the time that outages have taken from it, and that its prover needs to return from one.
     pub(crate) fn end_time_to_make_good(&mut self, id: BatchId) {
-        let (now, batch) = (self.clock.lease_time(), self.rollups.batch(id));
+        let earliest = self.clock.lease_time().max(self.clock.returned_by());
+        let batch = self.rollups.batch(id);
         let jobs =
             batch.tree().positions().filter(|&it| batch.has_leases(it) && batch.needs_proof(it));
         for job in Vec::from_iter(jobs.map(|position| id.job(position))) {
             let leases = &mut self.rollups.contest_mut(job).leases;
-            leases.iter_mut().for_each(|lease| lease.end_time_to_make_good(now));
+            leases.iter_mut().for_each(|lease| lease.end_time_to_make_good(earliest));
             self.rollups.set_alarm(job, &self.rules);
         }
     }

@@ -40,6 +40,8 @@ pub(crate) struct Claimed {
     pub term: Term,
     /// From when no proof saves its bond. It is never before the expiry, and it never rises.
     pub make_good_until: LeaseTime,
+    /// Its batch's deadline on the lease clock, which is later than the true one by every outage since the claim.
+    pub batch_due_at: LeaseTime,
     /// The signed claim, as evidence. Nothing if a delivery was the claim: its prover then promised
     /// nothing, so no expiry is slashed.
     pub envelope: Option<Bytes>,

@@ -35,6 +35,7 @@ mod neighbours;
 mod newcomers;
 mod notices;
 mod objections;
+mod outages;
 mod overtime;
 mod panels;
 mod params;

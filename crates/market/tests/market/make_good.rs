@@ -17,7 +17,7 @@ fn world_with(make_good: Span, policy: Policy, levels: u8) -> World {
 }
 
 /// Ada has claimed the only job of a batch with so much of its window `left`, and takes no other.
-fn ada_holds_the_job(left: Span) -> (World, Assignment) {
+pub(crate) fn ada_holds_the_job(left: Span) -> (World, Assignment) {
     let mut world = world_with(MAKE_GOOD, Policy::Race, 0);
     world.submit(kestrel(0)).unwrap();
     world.wait(WINDOW - left);
