@@ -113,8 +113,14 @@ async fn a_batch_whose_final_proof_is_stored_as_a_long_pause_ends_is_late() {
         let (prover, leases) = stage.lease_leaves("prover").await;
         stage.disks.iter().for_each(|disk| disk.with(|it| it.sync_delay = SECOND / 100));
         sleep(phase * SECOND / 50).await;
-        stage.deliver(0, &prover, leases[0].lease, proof_for(&leases[0])).await.unwrap();
-        stage.clocks.iter().for_each(|clock| clock.set_skew(DAY_MS));
+        let pause = async {
+            while !stage.nodes[0].inspect(|market, _| market.awaits_custody(first_batch())) {
+                sleep(SECOND / 1_000).await;
+            }
+            stage.clocks.iter().for_each(|clock| clock.set_skew(DAY_MS));
+        };
+        let delivery = stage.deliver(0, &prover, leases[0].lease, proof_for(&leases[0]));
+        tokio::join!(delivery, pause).0.unwrap();
         sleep(SECOND).await;
 
         let record = stage.nodes[0].reads.batch(first_batch()).await.unwrap().record;
