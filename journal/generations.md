@@ -80,6 +80,7 @@ A majority of the backup's members sign its serial, which is the time in millise
 | Messages carry the generation's digest, and only proofs pass between two generations | A member that was away cannot vote with its lost history |
 | Members show the generation to those that are silent. A node enters it unasked if it has signed it, or most of its anchor has, or its anchor has it already | Removed keys cannot roll a node back |
 | The nodes agree on a change that keeps the members and takes the generation's serial | It voids every lost change, and excuses the open leases |
+| From 0.5.0 on, each reading names its generation, and a majority's first ones excuse the leases too | [That change may have to wait](bugs/rollback-in-a-rotation-slashed.md) |
 
 A history store keeps the lost history's volumes, and a node leaves out those that are not on its log's chain (`coordinator/storage/history/lineage.rs`).
 Earlier releases know of no generations. So one that begins on their data has no digest in its messages, and is shown to nobody: each operator installs it.

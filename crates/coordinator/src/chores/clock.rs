@@ -56,6 +56,8 @@ pub(crate) struct Timekeeper {
     pub(crate) storage: Arc<Storage>,
     pub(crate) strain: Arc<Strain>,
     pub(crate) reading_interval: Span,
+    /// See [`Workload::generation`].
+    pub(crate) generation: u64,
 }
 
 impl Timekeeper {
@@ -136,6 +138,7 @@ impl Timekeeper {
             bytes_per_second: self.strain.bytes_per_second(&market, last.workload.bytes_per_second),
             delay: delay.into(),
             space,
+            generation: self.generation,
             ..frontier::report(&self.replica, &market, synced)
         };
         Reading {

@@ -15,6 +15,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use crate::daemon::Line;
 use crate::network::Manner::CutOff;
+use crate::recollection::outcome;
 use crate::stage::{Stage, first_batch, key, member, proof_for, transactions};
 
 const CONTRACT: BridgeContract = BridgeContract {
@@ -260,6 +261,21 @@ async fn a_rollback_that_loses_no_posted_sheet_goes_on_and_credits_its_deposits_
     stage.post_sheet().await;
     assert_eq!(stage.nodes[0].reads.account(account).await.unwrap().balance, FUNDS);
     stage.chain().head().assert_solvent();
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_rollback_excuses_the_leases_of_a_backup_whose_change_of_members_awaits_its_rotation() {
+    let mut stage = Stage::bridged(3).await;
+    stage.until_settled(stage.post_sheet().await).await;
+    let (_, leases) = stage.lease_leaves("prover").await;
+    stage.start(3).await;
+    stage.agree_by(&[0, 1], &[0, 1, 3]).await;
+    sleep(A_WHILE).await;
+    stage.roll_back_on(&[0, 1, 2, 3]).await;
+
+    assert_eq!(outcome(&stage, 0, &leases[0]).await, coppice_market::LeaseOutcome::Excused);
+    let known = stage.nodes[0].reads.local_membership();
+    assert_eq!(known.stage(), Some(coppice_market::Stage::Joint));
 }
 
 #[tokio::test(start_paused = true)]

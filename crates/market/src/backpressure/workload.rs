@@ -24,6 +24,8 @@ pub struct Workload {
     pub journal_loss: Option<JournalLoss>,
     /// How far its copy of the log is synced. Only its own next run reads this, to tell an old disk.
     pub synced: u64,
+    /// The serial of the rollback that began its log's generation, or zero in the network's first.
+    pub generation: u64,
     /// How many proofs it can take in and check in a second, or zero while it works off a backlog.
     pub checks_per_second: u32,
     /// How many [bytes](super::lines) of new leases the lines can take in a second, if it has seen them full.

@@ -27,8 +27,16 @@ fn digest_of<T: Serialize>(signed: &Signed<T>) -> Digest {
 }
 
 impl Market {
-    /// A rollback excuses every lease. Its prover may have won it in the history that is given up, and
-    /// takes no answer from this one until its owner has accepted that.
+    /// A rollback excuses every lease twice. As its generation begins, since a prover may have won its lease in
+    /// the history that is given up. And with its change of members, which may have to wait for another: from then
+    /// on a prover takes no answer until its owner has accepted the rollback.
+    pub(crate) fn excuse_for_rollback(&mut self) {
+        for batch in Vec::from_iter(self.rollups.batches().map(|batch| batch.id())) {
+            self.excuse_leases(batch);
+        }
+        self.convene_for_all_objections();
+    }
+
     pub(crate) fn consent_to_members(
         &mut self,
         signed: Signed<Consent>,
@@ -36,10 +44,7 @@ impl Market {
         let next_serial = self.membership.latest().serial + 1;
         let receipt = self.membership.consent(signed, &self.clock)?;
         if self.membership.latest().serial > next_serial {
-            for batch in Vec::from_iter(self.rollups.batches().map(|batch| batch.id())) {
-                self.excuse_leases(batch);
-            }
-            self.convene_for_all_objections();
+            self.excuse_for_rollback();
         }
         Ok(receipt)
     }

@@ -11,7 +11,7 @@ impl Market {
             return Err(Refusal::StaleReading { expected });
         }
         let (before, lease_before) = (self.now(), self.lease_time());
-        let was_in_doubt = self.clock.is_in_doubt();
+        let (was_in_doubt, generation) = (self.clock.is_in_doubt(), self.clock.generation());
         if self.clock.advance(reading, &self.rules) {
             self.scheduler.spare_leases(self.clock.returned_by());
         }
@@ -24,6 +24,9 @@ impl Market {
         self.scheduler.tick(Now { time, lease, queue_delay: self.backpressure.queue_delay() });
         if was_in_doubt && !self.clock.is_in_doubt() {
             self.recount_custody();
+        }
+        if self.clock.generation() > generation.max(self.membership.latest().serial) {
+            self.excuse_for_rollback();
         }
         self.ring_alarms();
         self.end_rests();

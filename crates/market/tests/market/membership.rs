@@ -105,6 +105,28 @@ fn a_rollback_excuses_the_leases_of_its_backup_and_no_other_change_does() {
 }
 
 #[test]
+fn a_majority_s_first_readings_in_a_generation_excuse_the_leases_once_and_before_any_slash() {
+    let mut world = World::new(Policy::Timeout, 0);
+    world.join(ADA, 1);
+    world.submit(kestrel(0)).unwrap();
+    let held = world.take(ADA);
+    world.wait(held.time_allowed + (world.market.rules().slash_delay - Span(1)));
+    let workload =
+        Workload { generation: Proposal::ROLLBACK_STRIDE, ..Workload::idle(LeaseTime(u64::MAX)) };
+    world.workloads = COORDINATORS.map(|member| (member, workload)).into();
+    let time = world.market.now() + Span(100);
+    for &member in &COORDINATORS[..3] {
+        assert_eq!(world.outcome(&held), None);
+        world.clock_reads(member, time);
+    }
+    assert_eq!(world.outcome(&held), Some(LeaseOutcome::Excused));
+
+    let next = world.take(ADA);
+    world.wait(Span::seconds(1));
+    assert_eq!(world.outcome(&next), None);
+}
+
+#[test]
 fn it_takes_a_majority_of_members_consenting_to_the_same_thing() {
     let mut world = World::new(Policy::Timeout, 0);
     let (coup, other) = (world.propose(&[STRANGER]), world.propose(&SUCCESSORS));

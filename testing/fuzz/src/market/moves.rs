@@ -87,6 +87,7 @@ impl Clients {
             cleared_until,
             journal_loss: None,
             synced: 0,
+            generation: 0,
             checks_per_second: dice.edge() as u32,
             delay: Span(dice.edge()),
             space: [Space::Ample, Space::Ample, Space::Short, Space::Full]
