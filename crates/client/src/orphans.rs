@@ -29,9 +29,14 @@ impl Client {
         let (end, rollup) = (rollup.next_sequence.0, rollup.registration.name);
         let (first, page) =
             (end.saturating_sub(count), BatchesQuery { rollup, before: None, limit: 0 });
-        let read = move |before: u64| {
+        let read = move |before: u64| async move {
             let limit = (before - first).try_into().unwrap_or(u32::MAX);
-            self.recent_batches(BatchesQuery { before: Some(Sequence(before)), limit, ..page })
+            let query = BatchesQuery { before: Some(Sequence(before)), limit, ..page };
+            let mut batches = self.recent_batches(query).await?;
+            // After an abandon the page starts lower, and reaches into the next.
+            let lowest = before.saturating_sub(query.page_size() as u64);
+            batches.retain(|it| it.record.admission.batch.sequence.0 >= lowest);
+            Ok::<_, Error>(batches)
         };
         let pages = stream::iter((first..end).rev().step_by(page.page_size()).map(|last| last + 1));
         let pages = pages.map(read).buffered(PAGES_AT_ONCE);

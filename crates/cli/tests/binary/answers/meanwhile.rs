@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use coppice_client::Operator;
 use coppice_market::{Change, RuleValue, Span};
-use coppice_proof::Transactions;
+use coppice_proof::{Sequence, Transactions};
 use coppice_protocol::{Key, MarketStatus, proto};
 use coppice_testbed::{Cluster, Proxies};
 use tokio::sync::Mutex;
@@ -95,4 +95,30 @@ async fn a_balance_is_judged_by_the_prices_in_force() {
     let paid = stage.onlooker.batch(next).await.unwrap().record.admission;
     let funded = balance.0 / (paid.fee + paid.handling_fee).0;
     assert!(check.contains(&format!("pays for {funded} more")), "not {funded}: {check}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_list_has_no_batch_twice_though_an_abandon_comes_before_its_pages() {
+    let (stage, person) = stage(Span(100)).await;
+    let register = "coppice rollup register x --depth 0 --leaf-work 1ms --backlog-limit 99";
+    person.run(register).await.succeeded();
+    let mut batcher = Operator::open(person.signer.clone(), "x".parse().unwrap()).await.unwrap();
+    for _ in 0..60 {
+        batcher.submit(&Transactions::new(["one"]).unwrap()).await.unwrap();
+    }
+    stage.proxies.follow(move |call| {
+        let mut batcher = batcher.clone();
+        async move {
+            if call.method() == "ListBatches" {
+                tokio::spawn(async move { batcher.abandon(Sequence(57)).await })
+                    .await
+                    .unwrap()
+                    .unwrap();
+            }
+            call.forward().await
+        }
+    });
+    let run = person.run("coppice batch list x --limit 99").await;
+    let names = run.text.lines().filter_map(|it| it.strip_prefix("x/")?.split(' ').next());
+    assert!(names.map(|it| it.parse::<u64>().unwrap()).eq((0..57).rev()), "{}", run.text);
 }
