@@ -2,9 +2,10 @@
 
 use coppice_client::Client;
 use coppice_ethereum::{BridgeReader, Poster, RollupHead, deploy_roster};
-use coppice_proof::{Address, BatchQuery, RollupName, Sequence};
+use coppice_proof::{Address, RollupName, Sequence};
 
 use crate::error::Error;
+use crate::lineage::LineageReader;
 
 /// Whom a rollup's contracts trust.
 #[derive(Clone, Copy, Debug)]
@@ -26,7 +27,8 @@ pub struct Deployed {
     pub roster: Option<Address>,
 }
 
-/// Deploys a contract that starts with the batch numbered `from`, and pins that batch's system and settings.
+/// Deploys a contract that starts with the batch numbered `from`, or with the first after it that is no orphan,
+/// and pins that batch's system and settings.
 /// It asks the network's bridge for the members if that is on this chain, and otherwise a new roster.
 pub async fn deploy_rollup(
     client: &Client,
@@ -35,19 +37,8 @@ pub async fn deploy_rollup(
     RollupParties { settler, governor, notice }: RollupParties,
 ) -> Result<Deployed, Error> {
     let (genesis, rollup) = (client.genesis().await?, client.agreed_rollup(name).await?);
-    let state = match from.0.checked_sub(1).map(Sequence) {
-        None => rollup.registration.start,
-        Some(last) => {
-            let record = client.agreed_batch(BatchQuery::latest(name, last)).await?;
-            if record.finality.is_none() {
-                let advice =
-                    format!("{name}/{last} is not final, so no contract can start after it");
-                return Err(Error::Mismatch(advice));
-            }
-            record.admission.end
-        }
-    };
-    let profile = client.profile_in(&rollup, from).await?;
+    let first = LineageReader::default().read(client, name, from).await?.opening(from)?;
+    let profile = client.profile_in(&rollup, first.next).await?;
     let chain = poster.chain().clone();
     let bridge = genesis.market().bridge.filter(|it| it.contract.chain_id == chain.id());
     let certifier = match bridge {
@@ -57,7 +48,7 @@ pub async fn deploy_rollup(
             deploy_roster(poster, genesis.id(), &members, governor, notice).await?
         }
     };
-    let head = RollupHead { next: from, state };
+    let head = RollupHead { next: from, ..first };
     let contract =
         coppice_ethereum::deploy_rollup(poster, certifier, settler, (name, &profile), head);
     Ok(Deployed { contract: contract.await?, roster: bridge.is_none().then_some(certifier) })

@@ -1,20 +1,21 @@
 //! Keeping a rollup's contract in step with its final batches.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::convert::Infallible;
 use std::time::Duration;
 
 use coppice_client::Client;
+use coppice_client::Error::StartNeeded;
 use coppice_ethereum::{Block, Poster, RollupHead, RollupReader, Transaction};
 use coppice_market::{Admission, committee_hash};
 use coppice_proof::{Address, Keccak, RollupName, Sequence};
 use coppice_protocol::Certificate;
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use tokio::time::sleep;
 use tokio::{join, try_join};
 
 use crate::error::Error;
-use crate::lineage::Lineage;
+use crate::lineage::LineageReader;
 
 /// With eight signatures each, so many take 65 KB.
 const BATCHES_AT_ONCE: usize = 32;
@@ -30,10 +31,11 @@ pub struct Settler {
     contract: RollupReader,
     /// It settles no batch from this one on.
     end: Sequence,
-    lineage: Lineage,
-    /// The contract's members, once found, with certificates of theirs.
+    lineage: LineageReader,
+    /// The contract's members, once found.
     committee: BTreeSet<Address>,
-    certificates: BTreeMap<Sequence, Certificate>,
+    /// Theirs, each with its batch, since a rollback may give the number to another.
+    certificates: Vec<(Admission, Certificate)>,
     /// The last finalized block whose batches have been reported.
     reported: u64,
 }
@@ -95,8 +97,8 @@ impl Settler {
         }
     }
 
-    /// Settles the final batches before `end`, and tells the `listener` of each. If the contract refuses
-    /// one, it first waits for those before it.
+    /// Settles the final batches before `end`, and tells the `listener` of each. If one cannot
+    /// settle, it first waits for those before it.
     pub async fn catch_up(
         mut self,
         end: Sequence,
@@ -124,15 +126,19 @@ impl Settler {
         let head = self.contract.head(latest).await?.ok_or(gone)?;
         let first = self.contract.head(finalized).await?.map_or(Sequence(0), |it| it.next);
         let settled = self.contract.settled(self.reported + 1..=finalized.number).await?;
-        self.lineage.refresh(&self.client, self.name, first.min(head.next)).await?;
-        let mut line = self.lineage.line(first.min(head.next));
-        line.retain(|it| it.batch.sequence < self.end);
-        let waiting = line.len();
-        line.retain(|it| it.batch.sequence >= head.next);
-
-        match self.send(head, &line, latest).await {
-            // What is on its way is told first. A later step meets the mismatch again.
-            Err(Error::Mismatch(_)) if first < head.next || !settled.is_empty() => {}
+        let first = first.min(head.next);
+        let lineage = self.lineage.read(&self.client, self.name, first).await?;
+        let on_their_way = match first < head.next {
+            true => lineage.count(first, head.next.min(self.end)).max(1),
+            false => 0,
+        };
+        let due = lineage.due(head, self.end);
+        let waiting = on_their_way + due.as_ref().map_or(1, Vec::len);
+        let sent = async { self.send(&due?, (first, head), latest).await };
+        match sent.await {
+            // What is on its way is told first. A later step meets the obstacle again.
+            Err(Error::Mismatch(_) | Error::Network(StartNeeded { .. }))
+                if on_their_way > 0 || !settled.is_empty() => {}
             sent => sent?,
         }
         self.reported = self.reported.max(finalized.number);
@@ -140,24 +146,32 @@ impl Settler {
         Ok(SettlerStep { settled: settled.collect(), waiting })
     }
 
-    async fn send(&mut self, head: RollupHead, line: &[Admission], at: Block) -> Result<(), Error> {
-        let Some(first) = line.first() else { return Ok(()) };
-        if first.start != head.state {
-            // A restore may have replaced batches that were final.
-            self.lineage = Lineage::default();
-            return Err(Error::Mismatch(format!(
-                "{} starts from the state {}, and the contract has settled {}, which it never undoes. \
-                 Rewind the rollup to that state",
-                first.batch, first.start, head.state
-            )));
+    /// Sends the first of the batches that are `due`, as found from the number `first` on.
+    async fn send(
+        &mut self,
+        due: &[Admission],
+        (first, head): (Sequence, RollupHead),
+        at: Block,
+    ) -> Result<(), Error> {
+        if due.is_empty() {
+            return Ok(());
         }
         let transaction = match self.find_committee(at).await? {
             Some(enactment) => enactment,
-            None => self.settlement(&line[..line.len().min(BATCHES_AT_ONCE)]).await?,
+            None => {
+                let batches = &due[..due.len().min(BATCHES_AT_ONCE)];
+                let transaction = self.settlement(batches).await?;
+                // The certificates may have been waited for through an outage, and the operator has gone on.
+                let lineage = self.lineage.read(&self.client, self.name, first).await?;
+                if !lineage.due(head, self.end)?.starts_with(batches) {
+                    return Ok(());
+                }
+                transaction
+            }
         };
         let offered = self.poster.offer(&transaction, at).await;
         if let Err(coppice_ethereum::Error::Reverted(_)) = offered {
-            (self.lineage, self.certificates) = Default::default();
+            self.certificates.clear();
         }
         Ok(offered?)
     }
@@ -173,8 +187,7 @@ impl Settler {
         }
         let wanted = self.contract.committee(at).await?;
         if wanted != committee_hash(&self.committee) {
-            (self.committee, self.certificates) =
-                (self.members_behind(wanted).await?, BTreeMap::new());
+            (self.committee, self.certificates) = (self.members_behind(wanted).await?, Vec::new());
         }
         Ok(None)
     }
@@ -190,20 +203,22 @@ impl Settler {
 
     /// For as many of these `batches` as the contract takes.
     async fn settlement(&mut self, batches: &[Admission]) -> Result<Transaction, Error> {
-        self.certificates = self.certificates.split_off(&batches[0].batch.sequence);
-        let lacking = batches.iter().map(|it| it.batch);
-        let lacking =
-            Vec::from_iter(lacking.filter(|it| !self.certificates.contains_key(&it.sequence)));
+        self.certificates.retain(|(batch, _)| batches.contains(batch));
+        let has = |batch: &Admission| self.certificates.iter().any(|it| it.0 == *batch);
+        let lacking = Vec::from_iter(batches.iter().copied().filter(|batch| !has(batch)));
         if !lacking.is_empty() {
             self.check_signers().await?;
         }
         let (client, committee) = (&self.client, &self.committee);
-        let fetched = stream::iter(lacking).map(|batch| client.certificate_by(batch, committee));
-        let mut fetched = fetched.buffered(CERTIFICATES_AT_ONCE);
-        while let Some(certificate) = fetched.try_next().await? {
-            self.certificates.insert(certificate.batch.sequence, certificate);
+        let fetch = |it: Admission| {
+            client.certificate_by(it.batch, committee).map_ok(move |signed| (it, signed))
+        };
+        let mut fetched = stream::iter(lacking).map(fetch).buffered(CERTIFICATES_AT_ONCE);
+        while let Some(certified) = fetched.try_next().await? {
+            self.certificates.push(certified);
         }
-        let certificates = batches.iter().map_while(|it| self.certificates.get(&it.batch.sequence));
+        self.certificates.sort_by_key(|(admission, _)| admission.batch.sequence);
+        let certificates = self.certificates.iter().map(|(_, certificate)| certificate);
         let mut taken = certificates.take_while(|it| self.contract.takes(&it.batch)).peekable();
         if taken.peek().is_none() {
             let batch = batches[0].batch;

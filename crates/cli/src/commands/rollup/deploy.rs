@@ -22,7 +22,7 @@ Examples:
 pub(crate) struct Arguments {
     /// The rollup
     name: RollupName,
-    /// The first batch that it takes. It starts from the state after the one before
+    /// The first batch that it takes. It starts where that batch starts, and leaves orphans out
     #[arg(long, value_name = "N", default_value_t = 0)]
     from: u64,
     /// The only account that may settle: an address, or a wallet's name [default: your wallet]
