@@ -188,8 +188,9 @@ fn settling_leaves_orphans_out_and_stops_where_the_contract_would_refuse() {
     let block = said.lines().next().unwrap().strip_prefix("kestrel/3 settled in block ").unwrap();
     assert_eq!(said.lines().nth(1), Some(&*format!("kestrel/4 settled in block {block}")));
 
-    operator.run(&format!("{submit} --rewind-to 3"));
-    assert!(operator.fails(&settle, REFUSED, "contract_refuses").contains("never undoes"));
+    operator.run("echo other | coppice batch submit - --wait --rewind-to 3");
+    let advice = operator.fails(&settle, REFUSED, "contract_refuses");
+    assert!(advice.contains("never undoes") && advice.contains("--rewind-to 4."), "{advice}");
     operator.run(&format!("{submit} --rewind-to 4"));
     operator.run("coppice rollup register wren --depth 0 --leaf-work 20ms");
     operator.run(&format!("{submit} --rollup wren"));
@@ -205,6 +206,30 @@ fn settling_leaves_orphans_out_and_stops_where_the_contract_would_refuse() {
     let heir = contract_of(&operator, "kestrel --from 7");
     operator.run(&settle.replace(&contract, &heir));
     assert_eq!(anvil.settled(&heir), [7]);
+}
+
+#[test]
+fn nothing_settles_on_a_fork_until_the_operator_has_named_it_and_a_contract_can_start_with_a_rewind()
+ {
+    let Some(anvil) = Anvil::start() else { return };
+    let network = Network::start(1);
+    let (operator, mut prover) = (operator(&anvil, &network, "kestrel"), network.prover());
+    let contract = contract_of(&operator, "kestrel");
+    let settle = |contract: &str| format!("coppice rollup settle kestrel --contract {contract}");
+    let submit = "coppice batch submit batch.txt --wait";
+    operator.run(&format!("{submit} && {submit} && {submit}"));
+    prover.0.stop(Signal::SIGTERM);
+    operator.run("coppice batch submit batch.txt --rewind-to 0 && coppice batch abandon kestrel/3");
+
+    operator.fails(&format!("{} > settled.json", settle(&contract)), REFUSED, "start_needed");
+    operator.fails("coppice rollup deploy kestrel --from 3", REFUSED, "start_needed");
+    assert_eq!(anvil.settled(&contract), [0]);
+
+    let _prover = network.prover();
+    operator.run("echo corrected | coppice batch submit - --wait --rewind-to 0");
+    let heir = contract_of(&operator, "kestrel --from 3");
+    operator.run(&format!("{} && {}", settle(&contract), settle(&heir)));
+    assert_eq!((anvil.settled(&contract), anvil.settled(&heir)), (vec![0, 3], vec![3]));
 }
 
 #[test]
