@@ -35,7 +35,8 @@ impl BatchOptions {
         QuoteQuery { rewind, start, tree, max_fee, ..QuoteQuery::new(rollup, data_bytes) }
     }
 
-    pub(crate) fn submission(self, batch: BatchId, data: Blob, sealed_at: Timestamp) -> Submission {
+    /// What is signed for a `batch` that has these options and this `data`.
+    pub fn submission(self, batch: BatchId, data: Blob, sealed_at: Timestamp) -> Submission {
         let Self { rewind, start, tree, max_fee, label } = self;
         Submission { batch, data, sealed_at, rewind, start, tree, max_fee, label }
     }

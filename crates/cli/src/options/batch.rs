@@ -1,15 +1,15 @@
 //! What an operator says about one batch: flags of `batch submit`, and parameters of `rollup serve`.
 
-use coppice_client::{BatchOptions, Client, Error};
+use coppice_client::{BatchOptions, Client};
 use coppice_market::{Amount, Rewind, Timestamp};
 use coppice_proof::{
     BatchId, BatchQuery, Depth, Epoch, Label, RollupName, Sequence, State, Transactions, Tree,
 };
-use coppice_protocol::{ApiError, ErrorCode};
 use futures::future::OptionFuture;
 
 use super::leaf_work::LeafWorkOptions;
 use super::plan::PlanFile;
+use super::repeats::{batch_meant, find, was_abandoned};
 use super::transactions::Format;
 use crate::failure::{Failure, Outcome};
 use crate::time::parse_moment;
@@ -23,8 +23,8 @@ pub(crate) struct BatchFlags {
     /// How the file sets its transactions apart
     #[arg(long, env = "COPPICE_FORMAT", default_value_t)]
     pub(crate) format: Format,
-    /// How many times the rollup has abandoned batches. With it, a repeat after another abandon
-    /// submits nothing [default: what `coppice rollup show` says]
+    /// How many times the rollup has abandoned batches. In any other epoch nothing new is submitted
+    /// [default: that of the same batch under --sequence, or else the rollup's present one]
     #[arg(long, value_name = "N")]
     pub(crate) epoch: Option<Epoch>,
     /// Start from the state after this final batch, or with `start` from the state at
@@ -64,8 +64,8 @@ struct Target(Option<Sequence>);
 
 /// A batch that is ready to be signed.
 pub(crate) struct PreparedBatch {
-    /// The name that the rollup's next batch must have.
-    pub(crate) next: BatchId,
+    /// The name that it has, or is to have.
+    pub(crate) batch: BatchId,
     pub(crate) options: BatchOptions,
     /// Exactly the bytes that will be submitted.
     pub(crate) transactions: Transactions,
@@ -92,7 +92,17 @@ impl BatchFlags {
         let rewind = OptionFuture::from(rewind).await.transpose()?;
         let &Self { start, max_fee, label, .. } = self;
         let options = BatchOptions { rewind, start, tree, max_fee, label };
-        Ok(PreparedBatch { next, options, transactions })
+        let batch = match (sequence, self.epoch) {
+            (Some(sequence), None) => {
+                batch_meant(client, (sequence, next), options, &transactions).await?
+            }
+            (sequence, epoch) => BatchId {
+                rollup,
+                sequence: sequence.unwrap_or(next.sequence),
+                epoch: epoch.unwrap_or(next.epoch),
+            },
+        };
+        Ok(PreparedBatch { batch, options, transactions })
     }
 
     /// Adds what these flags have to do with a `refusal`.
@@ -121,12 +131,9 @@ impl BatchFlags {
         let ended_epoch = self.epoch.filter(|epoch| *epoch < next.epoch);
         let Some((sequence, epoch)) = sequence.zip(ended_epoch) else { return Ok(()) };
         let batch = BatchId { sequence, epoch, ..next };
-        match client.agreed_batch(batch).await {
-            Ok(record) if record.abandonment.is_some() => {
-                Err(Failure::from(Error::from(ApiError::abandoned(batch))).once_applied())
-            }
-            Err(error) if !error.is(ErrorCode::NotFound) => Err(error.into()),
-            _ => Ok(()),
+        match find(client, batch.into()).await?.and_then(|it| it.abandonment) {
+            Some(_) => Err(was_abandoned(batch)),
+            None => Ok(()),
         }
     }
 }

@@ -2,7 +2,7 @@
 
 use coppice_client::{Error, Signer};
 use coppice_market::{Instruction, Order, RefusalCode};
-use coppice_proof::Address;
+use coppice_proof::{Address, Digest};
 use coppice_protocol::Key;
 use serde_json::json;
 
@@ -84,11 +84,11 @@ impl OrderOptions {
 
     /// Gives one order for the account of `signer`.
     pub(crate) async fn give(&self, signer: &Signer, instruction: Instruction) -> Outcome {
-        let repeat = self.nonce.map(|nonce| Order {
-            nonce,
-            id: self.order_id,
-            instruction: instruction.clone(),
-        });
+        self.give_as(self.order_id, signer, instruction).await
+    }
+
+    async fn give_as(&self, id: Option<u64>, signer: &Signer, instruction: Instruction) -> Outcome {
+        let repeat = self.nonce.map(|nonce| Order { nonce, id, instruction: instruction.clone() });
         let answer = match &repeat {
             Some(order) => signer.repeat_order(order.clone()).await,
             None => signer.order(instruction.clone()).await,
@@ -140,7 +140,15 @@ impl OrderOptions {
         done: &str,
         output: Output,
     ) -> Outcome {
-        let done = match self.give(signer, instruction).await {
+        let derived = self.nonce.filter(|_| self.order_id.is_none());
+        let derived = derived.map(|nonce| id_for_any_amount(nonce, &instruction));
+        let mut answer = self.give_as(self.order_id.or(derived), signer, instruction.clone()).await;
+        // The first run may have had no --nonce, and so a random id. An equal order is still its repeat.
+        let is_taken = |it: &Failure| it.code == <&str>::from(RefusalCode::NonceConflict);
+        if derived.is_some() && answer.as_ref().is_err_and(is_taken) {
+            answer = self.give(signer, instruction).await;
+        }
+        let done = match answer {
             Err(failure) if failure.code == <&str>::from(RefusalCode::OrderAltered) => {
                 "The order had applied already."
             }
@@ -149,6 +157,19 @@ impl OrderOptions {
         report(signer, done, output).await;
         Ok(())
     }
+}
+
+/// An id that every run of one command gives its order, whichever amount that run works out.
+fn id_for_any_amount(nonce: u64, instruction: &Instruction) -> u64 {
+    let (command, to) = match *instruction {
+        Instruction::Stake(_) => ("stake", None),
+        Instruction::Unbond(_) => ("unbond", None),
+        Instruction::Withdraw(_) => ("withdraw", None),
+        Instruction::CashOut { to, .. } => ("cash out", Some(to)),
+        _ => unreachable!("no other order has a default amount"),
+    };
+    let digest = Digest::of_value("order id", &(nonce, command, to));
+    u64::from_le_bytes(*digest.0.first_chunk().expect("a digest has 32 bytes"))
 }
 
 /// The order has applied, so the command has succeeded, whether or not the account can be read.

@@ -27,6 +27,7 @@ mod offline;
 mod operator;
 mod prover;
 mod releases;
+mod repeats;
 mod restored;
 mod rollbacks;
 mod serve;

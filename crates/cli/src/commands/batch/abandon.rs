@@ -1,32 +1,33 @@
 //! `coppice batch abandon`
 
-use coppice_market::{Abandon, AbandonReceipt, Amount, Rewind};
+use coppice_market::{AbandonReceipt, Amount, Rewind};
 use coppice_proof::{BatchQuery, Epoch, State};
-use coppice_protocol::ApiError;
 use serde::Serialize;
 
 use crate::failure::{Failure, Outcome};
-use crate::options::SignerOptions;
+use crate::options::{MeantAbandon, SignerOptions};
 use crate::output::Output;
 
 const EXAMPLES: &str = "\
 Work that was accepted stays paid, and a prover that holds a lease can still earn its reward. The
 rest of each fee is refunded. If the batch became final first, nothing is abandoned.
 
+It is safe to repeat. So once a number has been used again, name the batch in full, as kestrel/12@1.
+
 The next batch starts where the last remaining batch ends. If an abandoned batch had rewound, that
 rewind is undone, and the next `batch submit` needs --rewind-to or --start.
 
 Examples:
   coppice batch abandon kestrel/12
-  coppice batch abandon kestrel/12 --epoch 0 --json";
+  coppice batch abandon kestrel/12@1 --json";
 
 #[derive(clap::Args)]
 #[command(after_help = EXAMPLES)]
 pub(crate) struct Arguments {
     /// The first batch to give up, such as kestrel/12. Your next batch takes its number
     batch: BatchQuery,
-    /// How many times the rollup has abandoned batches before. Giving it makes the command safe to
-    /// repeat [default: what `coppice rollup show` says]
+    /// The epoch that it ends: how many times the rollup has abandoned batches before [default: the
+    /// last in which that batch is open]
     #[arg(long, value_name = "N")]
     epoch: Option<Epoch>,
     #[command(flatten)]
@@ -44,20 +45,11 @@ struct Abandoned {
 }
 
 pub(crate) async fn run(Arguments { batch, epoch, signing }: Arguments, output: Output) -> Outcome {
-    let signer = signing.connect(epoch.is_some()).await?;
-    let present_epoch = signer.client().agreed_rollup(batch.rollup).await?.next.epoch;
-    let epoch = epoch.unwrap_or(present_epoch);
-    // The request names only the number, which another batch may have taken.
-    if batch.epoch.is_some() && epoch == present_epoch {
-        let record = signer.client().agreed_batch(batch).await?;
-        if record.abandonment.is_some_and(|it| it.next_epoch <= epoch) {
-            let error = ApiError::abandoned(record.admission.batch);
-            return Err(coppice_client::Error::from(error).into());
-        }
-    }
+    let signer = signing.connect(epoch.or(batch.epoch).is_some()).await?;
+    let abandon = MeantAbandon::of(signer.client(), batch, epoch).await?;
+    let epoch = abandon.request.epoch;
     let advice = format!("It may yet take effect. To repeat it safely, add --epoch {epoch}.");
-    let receipt =
-        signer.abandon(Abandon { rollup: batch.rollup, from: batch.sequence, epoch, data: None });
+    let receipt = abandon.send(&signer);
     let receipt = receipt.await.map_err(|error| Failure::from(error).if_unanswered(&advice))?;
 
     // The abandon has applied, so the command succeeds whether or not these can be read.
@@ -67,7 +59,7 @@ pub(crate) async fn run(Arguments { batch, epoch, signing }: Arguments, output: 
         found.inspect_err(|error| tracing::warn!("cannot say where {next} starts: {error}"));
     let (start, undone_rewind) = found.unwrap_or_default();
     let abandoned = Abandoned { receipt, start, undone_rewind };
-    output.once_applied().print(&abandoned, abandoned.text(batch));
+    output.once_applied().print(&abandoned, abandoned.text(abandon.first()));
     Ok(())
 }
 

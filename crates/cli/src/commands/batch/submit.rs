@@ -4,7 +4,7 @@ use std::path::PathBuf;
 
 use coppice_client::{BatchOptions, Signer};
 use coppice_market::{Admission, BatchRecord, QuoteQuery, RefusalCode};
-use coppice_proof::{BatchId, BatchQuery, RollupName, Sequence, Transactions};
+use coppice_proof::{BatchId, RollupName, Sequence, Transactions};
 use serde::Serialize;
 
 use super::quote::{DryRun, warn_if_at_risk};
@@ -92,7 +92,7 @@ pub(crate) async fn run(arguments: Arguments, output: Output) -> Outcome {
         None => only_rollup(&signer).await?,
     };
     let name = (rollup, arguments.sequence);
-    let PreparedBatch { next, options, transactions } =
+    let PreparedBatch { batch, options, transactions } =
         arguments.flags.prepare(signer.client(), name, plan.as_ref(), transactions).await?;
     let advise = |failure: Failure| arguments.flags.advise(failure);
     if arguments.dry_run {
@@ -101,7 +101,7 @@ pub(crate) async fn run(arguments: Arguments, output: Output) -> Outcome {
             .map_err(advise);
     }
     let admission =
-        submit(&arguments, options, &signer, next, &transactions).await.map_err(advise)?;
+        submit(&arguments, options, &signer, batch, &transactions).await.map_err(advise)?;
     let output = output.once_applied();
     if let Some(plan) = &plan {
         witnesses::upload(&signer, admission.batch, &transactions, plan, output).await?;
@@ -141,31 +141,19 @@ async fn submit(
     arguments: &Arguments,
     options: BatchOptions,
     signer: &Signer,
-    mut next: BatchId,
+    mut batch: BatchId,
     transactions: &Transactions,
 ) -> Outcome<Admission> {
-    let rollup = next.rollup;
     let sealed_at = arguments.flags.seal_time(signer.client()).await?;
 
     let mut clashes_left = if arguments.sequence.is_some() { 0 } else { MOST_CLASHES };
     loop {
-        let sequence = arguments.sequence.unwrap_or(next.sequence);
-        let epoch = match arguments.flags.epoch {
-            Some(epoch) => epoch,
-            // A repeat names the epoch in which the batch was accepted.
-            None if sequence < next.sequence => {
-                let accepted = signer.client().agreed_batch(BatchQuery::latest(rollup, sequence));
-                accepted.await?.admission.batch.epoch
-            }
-            None => next.epoch,
-        };
-        match signer
-            .submit_with(options, BatchId { rollup, sequence, epoch }, transactions, sealed_at)
-            .await
-        {
+        let BatchId { rollup, sequence, epoch } = batch;
+        match signer.submit_with(options, batch, transactions, sealed_at).await {
             Err(error) if error.is(RefusalCode::BatchConflict) && clashes_left > 0 => {
                 clashes_left -= 1;
-                next = signer.client().agreed_rollup(rollup).await?.next;
+                let next = signer.client().agreed_rollup(rollup).await?.next;
+                batch = BatchId { epoch: arguments.flags.epoch.unwrap_or(next.epoch), ..next };
             }
             answer => {
                 let advice = format!(

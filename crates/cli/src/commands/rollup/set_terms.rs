@@ -1,18 +1,24 @@
 //! `coppice rollup set-terms`
 
+use std::iter::once;
 use std::path::PathBuf;
 
 use coppice_client::{AgreedRollup, Error, Signer};
 use coppice_market::{BatchTerms, RefusalCode, Span};
-use coppice_proof::{GuestProgram, RollupName, Sequence, Settings, SystemName};
+use coppice_proof::{
+    BatchQuery, GuestProgram, Profile, RollupName, Sequence, Settings, SystemName,
+};
 
 use crate::failure::{Failure, Outcome};
 use crate::options::{BackendOptions, SignerOptions, parse_settings, parse_span, read_program};
 use crate::output::Output;
 
+const CHANGE_PENDING: &str = "change_pending";
+
 const EXAMPLES: &str = "\
 Accepted batches keep their terms, and their proofs still verify. What you leave out stays as it is.
 Only the owner's key may do this. It is safe to repeat, and it also finishes the upload of a program.
+Each run burns the network's `order_fee`.
 
 Under a new proof system the rollup goes on from the state that it has reached. So both systems
 must mean the same by a state.
@@ -105,6 +111,11 @@ impl Halt {
     fn is_overtaken(&self) -> bool {
         matches!(self, Halt::Network(it) if it.is(RefusalCode::AlreadyAccepted))
     }
+
+    /// Whether a change that has applied could be halted so, once a later one has been made.
+    fn may_meet_a_repeat(&self) -> bool {
+        self.is_overtaken() || matches!(self, Halt::Input(it) if it.code == CHANGE_PENDING)
+    }
 }
 
 impl Editor {
@@ -151,6 +162,39 @@ impl Editor {
         }
     }
 
+    /// Succeeds if the batch `from`, or else the next, has the changes already, and so has each later version.
+    /// It orders the last version again, since another process's change may be on its way.
+    async fn reaffirm(
+        &mut self,
+        signer: &Signer,
+        name: RollupName,
+        from: Option<Sequence>,
+    ) -> Result<Option<Sequence>, Halt> {
+        let (client, mut rollup) = (signer.client(), signer.client().agreed_rollup(name).await?);
+        let from = from.unwrap_or(rollup.next.sequence);
+        if let Some(mut past) = rollup.versions.first().filter(|it| from < it.from).cloned() {
+            // The market has forgotten that batch's terms. Its backlog limit no longer matters.
+            let Profile { system, settings, .. } = client.profile_in(&rollup, from).await?;
+            let batch = client.agreed_batch(BatchQuery::latest(name, from)).await?;
+            let window = batch.admission.deadline - batch.sealed_at;
+            (past.from, past.terms) = (from, BatchTerms { system, settings, window, ..past.terms });
+            rollup.versions.insert(0, past);
+        }
+        for start in once(from).chain(rollup.versions.iter().map(|it| it.from.max(from))) {
+            let has_them =
+                self.terms(&rollup, start).map_err(Halt::Input)? == rollup.terms_of_batch(start);
+            if !has_them || self.cancel_later {
+                return Ok(None);
+            }
+        }
+        let unchanged = |rollup: &AgreedRollup| {
+            let last = rollup.versions.last().map_or(from, |it| it.from);
+            Ok::<_, Halt>((last, rollup.terms_of_batch(last)))
+        };
+        signer.change_terms(name, unchanged).await?;
+        Ok(Some(from))
+    }
+
     /// Orders one [edit](Self::edit), and returns its first batch.
     async fn order(
         &mut self,
@@ -188,7 +232,7 @@ impl Editor {
                  --cancel-later, and then make that change again",
                 rollup.registration.name, pending.from
             );
-            return Err(Halt::Input(Failure::bad_input("change_pending", advice)));
+            return Err(Halt::Input(Failure::bad_input(CHANGE_PENDING, advice)));
         }
         Ok((first, terms))
     }
@@ -245,10 +289,16 @@ pub(crate) async fn run(arguments: Arguments, output: Output) -> Outcome {
     }
     let signer = signing.connect(false).await?;
     let mut editor = Editor { changes, cancel_later, backends, program: None };
-    let first = match from {
-        Some(from) => editor.order(&signer, name, from, from).await?,
-        None => editor.order_ahead_of_batcher(&signer, name).await?,
+    let ordered = match from {
+        Some(from) => editor.order(&signer, name, from, from).await,
+        None => editor.order_ahead_of_batcher(&signer, name).await,
     };
+    let first = match ordered {
+        Err(halt) if halt.may_meet_a_repeat() => {
+            editor.reaffirm(&signer, name, from).await?.ok_or(halt)
+        }
+        ordered => ordered,
+    }?;
     let output = output.once_applied();
     if let Some(Keyed { program, .. }) = &editor.program {
         upload(&signer, name, program, output).await?;

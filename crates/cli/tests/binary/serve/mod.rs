@@ -22,7 +22,7 @@ fn operator(network: &Network) -> User {
     operator
 }
 
-fn serve(operator: &User, flags: &str) -> Terminal {
+pub(crate) fn serve(operator: &User, flags: &str) -> Terminal {
     let service = operator.start(&format!("coppice rollup serve demo --dir served{flags}"));
     service.read_until("Serving demo");
     service
@@ -33,7 +33,7 @@ fn balance(operator: &User) -> u64 {
 }
 
 /// What a caller learns from `endpoint.json`.
-struct Endpoint {
+pub(crate) struct Endpoint {
     place: String,
     token: String,
 }
@@ -45,7 +45,7 @@ struct Answer {
 }
 
 impl Endpoint {
-    fn of(operator: &User) -> io::Result<Self> {
+    pub(crate) fn of(operator: &User) -> io::Result<Self> {
         let file: Value =
             serde_json::from_slice(&std::fs::read(operator.path("served/endpoint.json"))?)?;
         let place = file["url"].as_str().unwrap().trim_start_matches("http://").into();
@@ -65,7 +65,7 @@ impl Endpoint {
         Ok(socket)
     }
 
-    fn send(&self, call: &str, body: &[u8]) -> io::Result<TcpStream> {
+    pub(crate) fn send(&self, call: &str, body: &[u8]) -> io::Result<TcpStream> {
         let headers = format!("{}{BYTES}Content-Length: {}\r\n", self.credentials(), body.len());
         self.send_raw(call, &headers, body)
     }
@@ -100,7 +100,7 @@ fn try_call(operator: &User, call: &str, body: &[u8]) -> io::Result<Answer> {
 
 /// Repeats a request as the documents say, until it has an answer that lasts.
 #[track_caller]
-fn insist(operator: &User, call: &str, body: &[u8]) -> Value {
+pub(crate) fn insist(operator: &User, call: &str, body: &[u8]) -> Value {
     let mut answer = Value::Null;
     eventually(&format!("{call} is answered"), || {
         answer = try_call(operator, call, body).and_then(|mut it| it.line()).unwrap_or_default();

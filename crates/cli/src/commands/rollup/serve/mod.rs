@@ -39,7 +39,7 @@ const EXAMPLES: &str = r#"It writes its URL and a new token to DIR/endpoint.json
   DELETE /v1/batches/N       abandon batch N and every later one
   GET    /v1/proofs?from=N   a line of JSON for each final batch from N on, with its checked proof
 
-After an abandon, PUT and DELETE need ?epoch=E.
+After an abandon, give PUT and DELETE the new ?epoch=E.
 
 Example:
   coppice rollup serve heron --dir served &

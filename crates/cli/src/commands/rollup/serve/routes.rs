@@ -11,8 +11,8 @@ use axum::routing::{get, put};
 use axum::{Json, Router};
 use clap::{Args, FromArgMatches};
 use coppice_client::{Operator, Signer};
-use coppice_market::{Abandon, AbandonReceipt, Admission, RollupView};
-use coppice_proof::{BatchId, Epoch, RollupName, Sequence};
+use coppice_market::{AbandonReceipt, Admission, RollupView};
+use coppice_proof::{BatchId, BatchQuery, Epoch, RollupName, Sequence};
 use coppice_protocol::ErrorCode;
 use serde::Deserialize;
 use serde_json::{Value, json};
@@ -24,7 +24,7 @@ use super::body::{self, Contents};
 use super::proofs::Checker;
 use super::spool::Spool;
 use crate::failure::{Failure, Outcome};
-use crate::options::{BatchFlags, PreparedBatch};
+use crate::options::{BatchFlags, MeantAbandon, PreparedBatch};
 
 pub(super) struct Service {
     pub(super) signer: Signer,
@@ -42,8 +42,7 @@ type Parameters<T> = Result<Query<T>, QueryRejection>;
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
 struct InEpoch {
-    #[serde(default)]
-    epoch: Epoch,
+    epoch: Option<Epoch>,
 }
 
 #[derive(Deserialize)]
@@ -158,8 +157,9 @@ async fn abandon(
     let (Path(from), epoch) = (from.map_err(malformed)?, parameters.map_err(malformed)?.epoch);
     // A batch whose caller has hung up may still be on its way.
     let _turn = service.turn.lock().await;
-    let abandon = Abandon { rollup: service.rollup(), from, epoch, data: None };
-    Ok(Json(service.signer.abandon(abandon).await?))
+    let first = BatchQuery::latest(service.rollup(), from);
+    let abandon = MeantAbandon::of(service.signer.client(), first, epoch).await?;
+    Ok(Json(abandon.send(&service.signer).await?))
 }
 
 async fn proofs(
