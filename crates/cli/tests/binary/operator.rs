@@ -138,10 +138,12 @@ fn an_operator_abandons_batches_and_later_rewinds_to_an_earlier_final_state() {
     let receipt = operator.json("coppice batch abandon demo/0");
     assert_eq!((&receipt["count"], &receipt["next"]["epoch"]), (&2.into(), &1.into()));
     operator.fails("coppice batch watch demo/1", ABANDONED, "abandoned");
-    operator.fails("coppice batch abandon demo/0", REFUSED, "nothing_to_abandon");
+    assert_eq!(operator.json("coppice batch abandon demo/0"), receipt);
+    operator.fails("coppice batch abandon demo/2", REFUSED, "nothing_to_abandon");
     let accepted = operator.json("coppice batch submit two.txt");
     assert_eq!(operator.json("coppice batch abandon demo/0 --epoch 0"), receipt);
-    operator.fails("coppice batch abandon demo/0@0", REFUSED, "abandoned");
+    assert_eq!(operator.json("coppice batch abandon demo/0@0"), receipt);
+    operator.fails("coppice batch abandon demo/1@0", REFUSED, "abandoned");
 
     let _prover = network.prover();
     let first = operator.json("coppice batch submit --sequence 0 --wait two.txt");
@@ -151,7 +153,7 @@ fn an_operator_abandons_batches_and_later_rewinds_to_an_earlier_final_state() {
     operator.fails(&verify.replace("demo/0@1", "demo/0"), FAILED, "bad_proof");
     assert!(operator.run("coppice batch status demo/0").contains("on time"));
     assert!(operator.run("coppice batch status demo/0@0").contains("ABANDONED"));
-    operator.fails("coppice batch abandon demo/0", REFUSED, "already_final");
+    operator.fails("coppice batch abandon demo/0@1", REFUSED, "already_final");
 
     operator.run("coppice batch submit --wait one.txt");
     let rewound = operator.json("coppice batch submit --rewind-to 0 --wait two.txt");

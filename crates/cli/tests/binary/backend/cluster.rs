@@ -318,13 +318,14 @@ fn a_job_that_fails_again_and_again_costs_a_prover_one_self_test_at_most() {
     prove(&operator, "real");
     operator.run("coppice rollup register bad --system example --depth 0 && echo poison > bad.txt");
     let count = |text| prover.terminal.log().matches(text).count();
-    for flaw in ["rejects-poison", "garbles-poison", "out-of-memory", "crashes-on-poison"] {
+    let flaws = ["rejects-poison", "garbles-poison", "out-of-memory", "crashes-on-poison"];
+    for (epoch, flaw) in flaws.into_iter().enumerate() {
         let (tests, failures) = (count("is fit for work"), count("a try at a job failed"));
         prover.owner.write("flaw", flaw);
         operator.run("coppice batch submit --rollup bad bad.txt");
         eventually("it has failed four times", || count("a try at a job failed") >= failures + 4);
         prove(&operator, "real");
-        operator.run("coppice batch abandon bad/0");
+        operator.run(&format!("coppice batch abandon bad/0@{epoch}"));
         // The daemon has one slot, so after this batch it holds no job of the abandoned one.
         prove(&operator, "real");
         assert!(count("is fit for work") <= tests + 1, "{flaw}");

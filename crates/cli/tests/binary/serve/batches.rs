@@ -30,7 +30,8 @@ fn a_number_holds_one_batch_and_its_proof_comes_back_in_order() {
     assert_refused(&operator, "PUT /v1/batches/1", b"doomed\n", (410, "abandoned"));
     let second = "PUT /v1/batches/1?epoch=1&format=hex&leaves=3&work_per_leaf=1ms,2ms,3ms";
     succeed(&operator, second, b"0x00ff\n");
-    assert_eq!(succeed(&operator, "DELETE /v1/batches/1", b""), receipt);
+    assert_eq!(succeed(&operator, "DELETE /v1/batches/1?epoch=0", b""), receipt);
+    assert_refused(&operator, "DELETE /v1/batches/1", b"", (400, "epoch_needed"));
     assert_refused(&operator, "PUT /v1/batches/2", b"stale\n", (409, "wrong_epoch"));
     let standing = succeed(&operator, "GET /v1/rollup", b"");
     assert_eq!((&standing["next_sequence"], &standing["epoch"]), (&json!(2), &json!(1)));
