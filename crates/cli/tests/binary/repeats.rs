@@ -161,12 +161,13 @@ fn a_command_about_a_batch_is_the_same_request_after_abandons_a_rewind_and_new_t
     story.ask("coppice rollup set-terms demo --window 2h --from 3");
     story.ask(&submit("3 b"));
     story.ask("coppice rollup set-terms demo --backlog-limit 7");
+    story.repeat_all();
+    let too_late = "coppice rollup set-terms demo --window 2h --from 2";
+    story.operator.fails(too_late, REFUSED, "already_accepted");
     story.ask("coppice rollup set-terms demo --window 2h --backlog-limit 8 --from 9");
     story.ends("coppice rollup set-terms demo --backlog-limit 7", "change_pending");
     story.ask("coppice rollup set-terms demo --window 2h");
     story.repeat_all();
-    let too_late = "coppice rollup set-terms demo --window 2h --from 2";
-    story.operator.fails(too_late, REFUSED, "already_accepted");
 
     // A number that only one batch has had needs no epoch, and the same batch can be paid for anew.
     story.ask("coppice batch abandon demo/3");
@@ -177,7 +178,7 @@ fn a_command_about_a_batch_is_the_same_request_after_abandons_a_rewind_and_new_t
     story.ask(&submit("4 c"));
     story.prove("demo/4");
     story.repeat_all();
-    story.operator.fails(too_late, REFUSED, "already_accepted");
+    story.operator.fails(too_late, BAD_INPUT, "change_pending");
     assert_eq!(story.next(), [5, 3]);
 }
 
