@@ -21,5 +21,6 @@ From there on the final batches are due. If there is no such batch, the two have
 Only the chosen options were built. The test plays 2,000 random stories against a model that keeps each batch's whole ancestry,
 and follows each way out that a failure advises.
 
-**What is left.** A transaction that is in Ethereum's pool can be mined after a rewind. Only the contract could prevent that,
-and it cannot see the network.
+**What is left.** A transaction that is in Ethereum's pool can be mined after a rewind. The settler that sent it replaces it with an empty
+transfer, which is a race. One that has restarted does not, since what waits under the wallet's nonce may be its owner's deposit. Only the
+contract could close that gap, and it cannot see the network.

@@ -10,8 +10,9 @@ undone, though the network refuses every batch for that reason. It also read its
 
 **Fix.** [One pure function](../the-operators-line.md) gives what may settle. While a rewind is undone there are two lines, and
 only what is on both settles. The batches are read as of one moment, and again once their certificates have come.
+A transaction that is no longer due, and not mined yet, is replaced by an empty one.
 
 **Cost.** Each step reads the rollup's view and one more batch. A step that sends does that twice.
 
 **Test.** `nothing_settles_on_a_fork_until_the_operator_has_named_it_and_a_contract_can_start_with_a_rewind`,
-`only_the_operators_line_settles_and_the_advice_mends_a_contract_that_has_left_it`.
+`only_the_operators_line_settles_and_the_advice_mends_a_contract_that_has_left_it`, `a_settlement_that_waits_in_the_pool_is_withdrawn_after_a_rewind`.

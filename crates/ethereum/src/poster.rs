@@ -243,6 +243,11 @@ impl Poster {
         Ok(latest)
     }
 
+    /// Whether a transaction that it has sent was still unmined at the [`latest`](Self::latest) block.
+    pub fn has_offer(&self) -> bool {
+        self.offer.is_some_and(|it| it.nonce == self.seen.1)
+    }
+
     /// Waits for a part of the time that the chain's blocks take to come.
     pub async fn pause(&mut self) {
         sleep(self.pause).await;

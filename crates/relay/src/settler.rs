@@ -128,11 +128,17 @@ impl Settler {
         let settled = self.contract.settled(self.reported + 1..=finalized.number).await?;
         let first = first.min(head.next);
         let lineage = self.lineage.read(&self.client, self.name, first).await?;
-        let on_their_way = match first < head.next {
+        let due = lineage.due(head, self.end);
+        let is_stale = self.poster.has_offer() && due.as_ref().map_or(true, Vec::is_empty);
+        if is_stale {
+            // Only another transaction under its nonce keeps the batches that were sent off the chain.
+            let nothing = Transaction::new(Some(self.poster.sender()), Vec::new());
+            self.poster.offer(&nothing, latest).await?;
+        }
+        let on_their_way = match first < head.next || is_stale {
             true => lineage.count(first, head.next.min(self.end)).max(1),
             false => 0,
         };
-        let due = lineage.due(head, self.end);
         let waiting = on_their_way + due.as_ref().map_or(1, Vec::len);
         let sent = async { self.send(&due?, (first, head), latest).await };
         match sent.await {

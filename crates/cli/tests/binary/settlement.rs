@@ -233,6 +233,32 @@ fn nothing_settles_on_a_fork_until_the_operator_has_named_it_and_a_contract_can_
 }
 
 #[test]
+fn a_settlement_that_waits_in_the_pool_is_withdrawn_after_a_rewind() {
+    let Some(anvil) = Anvil::start() else { return };
+    let network = Network::start(1);
+    let (operator, mut prover) = (operator(&anvil, &network, "kestrel"), network.prover());
+    let contract = contract_of(&operator, "kestrel");
+    operator.run("coppice batch submit batch.txt --wait");
+    prover.0.stop(Signal::SIGTERM);
+    let sender = operator.run("coppice wallet address");
+    let sent = |at| number(&anvil.request("eth_getTransactionCount", json!([sender, at])));
+    let nonce = sent("latest");
+    anvil.request("evm_setIntervalMining", json!([0]));
+    let mut settler =
+        operator.start(&format!("coppice rollup settle kestrel --contract {contract}"));
+    eventually("it has sent the batch", || sent("pending") > nonce);
+
+    // These blocks have room for a transfer, and none for a settlement.
+    operator.run("echo other | coppice batch submit - --rewind-to start");
+    anvil.request("evm_setBlockGasLimit", json!([40_000]));
+    eventually("the nonce is used", || {
+        anvil.request("evm_mine", json!([]));
+        sent("latest") > nonce
+    });
+    assert_eq!((settler.end(), anvil.settled(&contract)), (Some(0), vec![]));
+}
+
+#[test]
 fn a_wrong_contract_wallet_or_node_is_named_and_costs_nothing() {
     let Some(anvil) = Anvil::start() else { return };
     let (network, other) = (Network::start(1), Network::start(1));
