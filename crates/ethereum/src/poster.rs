@@ -65,6 +65,8 @@ pub struct Poster {
     listeners: Vec<Listener>,
     told: Option<Progress>,
     offer: Option<Offer>,
+    /// The nonce of the last transaction that it has handed to the node, which may have taken it without a word.
+    handed_over: Option<u64>,
     /// The hashes of the attempts at a transaction that may be carried out only once.
     sent: Vec<Keccak>,
     /// The block of the last look, and the sender's nonce as that look began.
@@ -88,6 +90,7 @@ impl Poster {
             listeners: Vec::new(),
             told: None,
             offer: None,
+            handed_over: None,
             sent: Vec::new(),
             seen: (Keccak::ZERO, 0),
             pause: PAUSES[0],
@@ -268,9 +271,9 @@ impl Poster {
         Ok(latest)
     }
 
-    /// Whether a transaction that it has sent was still unmined at the [`latest`](Self::latest) block.
+    /// Whether a transaction that it may have sent was still unmined at the [`latest`](Self::latest) block.
     pub fn has_offer(&self) -> bool {
-        self.offer.is_some_and(|it| it.nonce == self.seen.1)
+        self.handed_over == Some(self.seen.1)
     }
 
     /// Waits for a part of the time that the chain's blocks take to come.
@@ -311,6 +314,7 @@ impl Poster {
             ..TxEip1559::default()
         });
         // Noted first, since a node that gives no answer may have taken it.
+        self.handed_over = Some(nonce);
         let (hash, is_pinned) = (abi::our_hash(*signed.tx_hash()), wanted.pin.is_some());
         if is_pinned && !self.sent.contains(&hash) {
             self.sent.push(hash);
