@@ -50,6 +50,9 @@ Many entries end with the exact rules and rare cases that the manual leaves out.
 
 ## Proofs, clients and the command line
 
+- [Ethereum behind a provider that refuses, lags and forgets](bad-providers.md)
+- [What a rollup's contract may take](the-operators-line.md)
+- [What a number means without an epoch](a-number-without-an-epoch.md)
 - [A rollup in any language: a local service, and labels](rollup-service.md)
 - [Proof systems declare their costs, and a majority signs them](declarations.md)
 - [A panel waits until the deadline for every member that has not had the job](panel-waits-for-its-members.md)
@@ -101,6 +104,8 @@ Many entries end with the exact rules and rare cases that the manual leaves out.
 - [An entry is only ever applied under its own rules](upgrades.md) · `a65e6da`
 - [The boot gate asks everybody twice](boot-gate.md) · `f20e3ec`
 - [A restart need not wait for everybody](watermark.md)
+- [After an outage, nothing is decided by the old time](time-in-doubt.md)
+- [What the members say of Ethereum counts only if a majority says it at once](majority-at-once.md)
 - [Old disks expire, and networks have fewer shapes](old-disks-expire.md)
 - [The losses and wrong answers that nothing inside can prevent](what-cannot-be-prevented.md)
 - [Receipts in the log, in place of an inquiry](receipts.md)

@@ -97,3 +97,19 @@ and 1,250, 819 and 746 against 1,310, 1,261 and 760 at 250 kB.
 | availability | A power cut everywhere, just as a growth goes joint, needs the newcomers or an operator | [growth](bugs/growth-waits-for-a-dead-member.md) |
 | time | A rollback excuses every open lease, so those jobs are proved again | [lost changes](bugs/slashed-after-a-lost-change.md) |
 | time | A hedged copy of a long proof waits for a sample of the line | [thin uplinks](bugs/proof-on-a-thin-uplink.md) |
+
+## Releases 0.4.1 and 0.5.0
+
+| kind | cost | fix |
+|---|---|---|
+| time, disk | `backup` took 1.2 to 2.2 s for 6 to 60 MB, and not 0.8 to 1.0 s. `verify-backup` needs room for a copy of the data. A node that lacks history or proofs is not backed up without a flag | [backups](bugs/backup-lacks-final-proofs.md) |
+| availability | A network of one or two waits for its operator after a reboot, as under 0.3.0 | [replaced members](bugs/replaced-sole-member-serves.md) |
+| time | A member whose clock leaps holds finality and the lease clock for two rounds of readings, or ten with a bare majority. Calm has no further entry or round trip | [the old time](bugs/final-by-the-old-time.md) |
+| fairness | A lease from before an outage can be withheld past its batch's deadline for that outage's length | [making good](bugs/outage-took-the-time-to-make-good.md) |
+| format | Each reading names its generation, each claimed lease has its batch's deadline, and a sighting says what it was read after | [rollbacks](bugs/rollback-in-a-rotation-slashed.md), [sightings](bugs/misled-in-turn.md) |
+| time | A deposit and each step of a sheet take one more poll of a second. A backlog of deposits is credited at half the rate | [sightings](bugs/misled-in-turn.md) |
+| availability | After a reboot a bridged node waits for the next block: up to 12 s, and as long as its clock is ahead | [lagging nodes](bugs/restored-behind-a-lagging-node.md) |
+| requests | A deposit takes about 50 requests, and has 8 more bytes of call data | [denied deposits](bugs/made-deposit-denied.md), [twins](bugs/twin-deposits.md) |
+| availability | A command whose sends stay refused ends with status 5, where it waited for ever. HTTP 429 and 5xx are reported after about 15 s | [tips](bugs/refusals-raise-the-tip.md), [rate limits](bugs/claim-under-a-rate-limit.md) |
+| time | Once a rollup has abandoned anything, `batch submit --sequence` and `batch abandon` read its history unless they have `--epoch`, and wait while no coordinator can | [repeats](bugs/repeat-after-an-abandon.md) |
+| requests, gas | The settler makes two more reads in each step. To withdraw a stale transaction costs a transfer's gas | [the operator's line](bugs/settler-takes-the-left-fork.md) |

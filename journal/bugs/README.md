@@ -6,6 +6,18 @@ The outside cases that they name were scripts for real processes. Commit `388aef
 
 ## Lost data, and damage that lasts
 
+- [A backup under load had final batches without their proofs](backup-lacks-final-proofs.md)
+- [A backup of a repairing node claimed all that was acknowledged](backup-of-a-repairing-node.md)
+- [A backup of a damaged store was called whole](damaged-backup-called-whole.md)
+- [A backup into a pipe succeeded, and stored nothing](backup-into-a-pipe.md)
+- [A sole member that was replaced served again when its volume was rolled back](replaced-sole-member-serves.md)
+- [Two members that were misled at different times made a majority](misled-in-turn.md)
+- [A network that was restored from before its latest sheet served, if its Ethereum nodes lagged](restored-behind-a-lagging-node.md)
+- [A transfer to the bridge's or the token's address lost the money](transfer-to-the-bridge.md)
+- [A deposit that was made was called not made](made-deposit-denied.md)
+- [A provider's refusals raised the tip to the cap](refusals-raise-the-tip.md)
+- [The settler settled the fork that the operator had left](settler-takes-the-left-fork.md)
+- [After an abandon, a repeat paid twice or dropped the wrong batch](repeat-after-an-abandon.md)
 - [A worker on a full disk exited with 0, undrained](full-worker-exits-undrained.md)
 - [A rotten copy of a blob displaced the sound one](rotten-copy-displaces-a-sound-one.md)
 - [A disk from an idle history that was given up omitted payments](idle-dead-history.md)
@@ -70,6 +82,20 @@ The outside cases that they name were scripts for real processes. Commit `388aef
 
 ## Wrong answers
 
+- [After an outage, late batches became final by the old time, and were on time for good](final-by-the-old-time.md)
+- [The watcher raised no alarm if the thieves switched their nodes off, or Ethereum did not finalize](watcher-misses-a-theft.md)
+- [One member's faults made the watcher tell the guardian to end an honest network](watcher-denies-a-true-sheet.md)
+- [A coordinator published its Ethereum node's error messages](provider-s-words-in-public.md)
+- [Anybody on the machine could read the key in the Ethereum URL](ethereum-url-readable.md)
+- [A repeated claim ended before finality](repeated-claim-not-final.md)
+- [`rollup deploy` lost the contract that it had paid for](deployed-contract-lost.md)
+- [Two equal deposits at once were both called made](twin-deposits.md)
+- [A token that bars the dead address made a working relay say that it fails](barred-dead-address.md)
+- [After a rollback the settler reported success, and then stuck](settler-after-a-rollback.md)
+- [`rollup deploy --from N` pinned an orphaned state](contract-pins-an-orphan.md)
+- [A repeat with `--nonce` called an order refused that had applied](repeat-works-out-another-amount.md)
+- [A repeated `rollup set-terms` was refused, though it had applied](repeated-terms-called-refused.md)
+- [`batch list` showed a batch twice, once as orphaned](batch-listed-twice.md)
 - [Two coordinators of five could take a deposit](deposit-on-a-minoritys-word.md)
 - [A stopped node's backup claimed every acknowledged write](backup-and-a-clock-set-back.md)
 - [Restores of one machine after another revived a revoked worker](restores-revive-a-worker.md)
@@ -176,6 +202,12 @@ The outside cases that they name were scripts for real processes. Commit `388aef
 
 ## Crashes, hangs, and resources that anybody could use up
 
+- [One give-back stopped every coordinator, and again at every start](give-back-stops-every-node.md)
+- [Inputs that nobody took filled a coordinator's memory](unread-pushes-fill-memory.md)
+- [A deployment was sent with less gas than its estimate](gas-below-the-estimate.md)
+- [No claim succeeded under a rate limit](claim-under-a-rate-limit.md)
+- [The settler and the relay stopped when Ethereum finalized nothing](lost-finality-stops-sending.md)
+- [The settler needed the word "revert" from its node](one-word-for-reverts.md)
 - [A worker dials itself while a blob is lost](worker-dials-itself.md)
 - [A sole coordinator turned readers away during a short stall](sole-coordinator-gives-up.md)
 - [Repair waited 30 s for a lost piece, after its path had healed](lost-piece-outlasts-the-heal.md)
@@ -332,6 +364,8 @@ The outside cases that they name were scripts for real processes. Commit `388aef
 
 ## Slashes
 
+- [An outage that passed a batch's deadline took all the time to make good](outage-took-the-time-to-make-good.md)
+- [A rollback to a backup from a change of members slashed leases that had been won](rollback-in-a-rotation-slashed.md)
 - [An honest daemon made a span good with another span's proof](two-spans-with-one-top.md)
 - [A stalled span can be made good with one merge](span-made-good-by-one-merge.md)
 - [A give-back that all had in the free time was slashed](give-back-overtakes-its-receipts.md)
