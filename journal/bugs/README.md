@@ -6,6 +6,7 @@ The outside cases that they name were scripts for real processes. Commit `388aef
 
 ## Lost data, and damage that lasts
 
+- [Restored files are not seen as copies, so the network forks with no `resume`](copied-files-not-seen.md)
 - [A backup under load had final batches without their proofs](backup-lacks-final-proofs.md)
 - [A backup of a repairing node claimed all that was acknowledged](backup-of-a-repairing-node.md)
 - [A backup of a damaged store was called whole](damaged-backup-called-whole.md)
@@ -82,6 +83,12 @@ The outside cases that they name were scripts for real processes. Commit `388aef
 
 ## Wrong answers
 
+- [`coppice-evm settle` succeeds for a batch that was never settled](evm-settle-of-an-orphan.md)
+- [One crash of its backend ends the stream of `rollup serve`, as if for good](serve-quits-on-a-backend-crash.md)
+- [A backend that is broken for 30 s has a sound batch shown as failing](broken-backend-blames-the-program.md)
+- [`rollup check` counts the balance at a price that has since risen](check-ignores-the-price.md)
+- [One lying coordinator can still mislead the command line in four ways](one-liar-and-the-command-line.md)
+- [An amendment's notice runs out while full disks refuse every unbonding](notice-runs-on-full-disks.md)
 - [After an outage, late batches became final by the old time, and were on time for good](final-by-the-old-time.md)
 - [The watcher raised no alarm if the thieves switched their nodes off, or Ethereum did not finalize](watcher-misses-a-theft.md)
 - [One member's faults made the watcher tell the guardian to end an honest network](watcher-denies-a-true-sheet.md)
@@ -202,6 +209,9 @@ The outside cases that they name were scripts for real processes. Commit `388aef
 
 ## Crashes, hangs, and resources that anybody could use up
 
+- [A backend whose executions hang is never restarted](stuck-execution-never-mended.md)
+- [On full disks every node stops, with open batches and ballast left](full-disks-stop-history.md)
+- [`resume` and `worker revoke` fail on a full disk on which the node would serve](resume-on-a-full-disk.md)
 - [One give-back stopped every coordinator, and again at every start](give-back-stops-every-node.md)
 - [Inputs that nobody took filled a coordinator's memory](unread-pushes-fill-memory.md)
 - [A deployment was sent with less gas than its estimate](gas-below-the-estimate.md)
@@ -364,6 +374,10 @@ The outside cases that they name were scripts for real processes. Commit `388aef
 
 ## Slashes
 
+- [A daemon claims a long job while it owes a short one](long-job-takes-the-debt-s-slot.md)
+- [A self-test repeats a long leaf while a short lease runs out](self-test-outlasts-the-lease.md)
+- [A daemon cancels a slow job twice, and is slashed, though it had twice the time that it needed](slow-job-is-cut-until-slashed.md)
+- [One rollup's program runs out of memory, and a daemon is slashed for another's span](hungry-program-starves-a-span.md)
 - [An outage that passed a batch's deadline took all the time to make good](outage-took-the-time-to-make-good.md)
 - [A rollback to a backup from a change of members slashed leases that had been won](rollback-in-a-rotation-slashed.md)
 - [An honest daemon made a span good with another span's proof](two-spans-with-one-top.md)
@@ -460,6 +474,7 @@ The outside cases that they name were scripts for real processes. Commit `388aef
 
 ## Late batches
 
+- [A fleet that is full of two proof systems' work keeps the least price](two-systems-hide-the-load.md)
 - [One rollup's proved backlog held up every other rollup's finality](backlog-holds-up-custody.md)
 - [A newcomer can wait for its first job without a bound](newcomer-waits-for-a-trial.md)
 - [A rollback forgot objections](rollback-forgets-objections.md)
