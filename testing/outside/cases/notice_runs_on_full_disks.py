@@ -45,7 +45,7 @@ async def main():
         say(await D.must("stake", "unbond", 10**8, "--account", "farm"))
     await asyncio.sleep(14)
     say(said := await D.attempt("stake", "withdraw", "--account", "farm"))
-    say(shown := await D.must("stake", "show", "--account", "farm"))
+    say(await D.must("stake", "show", "--account", "farm"))
     return [f"the amendment came into force while all {tries} tries to unbond were refused, and the stake is now locked for 30 days"] * is_in_force
 
 
