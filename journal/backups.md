@@ -15,7 +15,7 @@ Each store is then as a crash would leave it, but they must also fit each other.
 in those places, and the node then disowns its whole history, which may be the last copy. A node's log has a writer of its own, so the files may lack an entry that is applied, and no order of reads is enough.
 The log is therefore read once it has a reading that the node made *after* the history was pinned. That also gives the promise: the backup has all that was acknowledged before it began.
 
-Blobs are punched out of open files 30 s after finality. So the segments are copied first, and those that have changed are copied again.
+Blobs are punched out of open files 30 s after finality. So the segments are copied first, and what has been appended to them is added later.
 
 ## What makes it whole
 

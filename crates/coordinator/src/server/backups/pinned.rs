@@ -76,13 +76,26 @@ impl Pinned {
         self.listing.iter().filter(|(_, inode)| inode.is_none()).map(|(path, _)| path)
     }
 
-    /// Writes the files below `root`, over any that are there.
+    /// Leaves out the bytes that an `earlier` pin had, of files that are only appended to.
+    pub(super) fn since(mut self, earlier: &Pinned) -> Pinned {
+        self.files.retain(|path, prefix| {
+            if self.listing.get(path) == earlier.listing.get(path) {
+                prefix.read = earlier.files[path].length;
+            }
+            prefix.read < prefix.length
+        });
+        self
+    }
+
+    /// Writes the files below `root`, in place of any that are there. The last go first, since those are the newest segments.
     pub(super) fn copy_to(self, root: &Path) -> io::Result<()> {
         fs::create_dir_all(root)?;
         self.folders().try_for_each(|folder| fs::create_dir_all(root.join(folder)))?;
-        self.files.into_iter().try_for_each(|(path, prefix)| {
+        self.files.into_iter().rev().try_for_each(|(path, prefix)| {
+            let mut copy = File::options().create(true).append(true).open(root.join(path))?;
+            copy.set_len(prefix.read)?;
             let mut bytes = BufReader::with_capacity(BUFFER_BYTES, prefix);
-            io::copy(&mut bytes, &mut File::create(root.join(path))?).map(drop)
+            io::copy(&mut bytes, &mut copy).map(drop)
         })
     }
 }
@@ -150,6 +163,18 @@ mod tests {
                 assert_eq!(files[Path::new(&named)].length, 16);
             }
         });
+    }
+
+    #[test]
+    fn a_hole_that_is_punched_after_the_first_copy_stays_out_of_it() {
+        let [folder, copy] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+        let (path, pin) = (folder.path().join("segment"), || Pinned::new(folder.path(), |_| true));
+        fs::write(&path, "blob").unwrap();
+        let early = pin().unwrap();
+        early.clone().copy_to(copy.path()).unwrap();
+        fs::write(&path, "\0\0\0\0, and more").unwrap();
+        pin().unwrap().since(&early).copy_to(copy.path()).unwrap();
+        assert_eq!(fs::read(copy.path().join("segment")).unwrap(), b"blob, and more");
     }
 
     #[test]

@@ -13,9 +13,8 @@
 //! has named it, and puts it into its history. So the proofs that the copy lacks are taken from a later history, as blobs.
 //!
 //! A dead blob is punched out of its segment, however that is pinned. So the segments are also copied before step 1,
-//! and step 4 has only to copy the few that have changed.
+//! and step 4 adds only what has been appended. If the disk is too slow even for that, the check finds the holes.
 
-use std::collections::BTreeMap;
 use std::fs;
 use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
@@ -66,6 +65,7 @@ struct Cut {
     notes: Pinned,
     history: Pinned,
     log: TempDir,
+    blobs: Pinned,
 }
 
 /// A cut with its blobs, checked.
@@ -123,18 +123,15 @@ impl Copy {
     async fn take(config: &Config, blank: Manifest, folder: &Path) -> Result<Copy, BackupError> {
         let written = BackupError::at(folder);
         let scratch = scratch_in(folder).map_err(&written)?;
-        let (data, blobs) =
-            (scratch.path().join(DATA), || pin(&config.data_dir.join(BLOBS), |_| true));
-        let early = blobs()?;
-        let lengths =
-            BTreeMap::from_iter(early.files.iter().map(|(it, at)| (it.clone(), at.length)));
-        copy(early, data.join(BLOBS)).await.map_err(&written)?;
+        let (data, early) = (scratch.path().join(DATA), pin_blobs(config)?);
+        copy(early.clone(), data.join(BLOBS)).await.map_err(&written)?;
 
-        let Cut { manifest, notes, history, log } = cut(config, blank, scratch.path()).await?;
+        let Cut { manifest, notes, history, log, blobs } =
+            cut(config, blank, scratch.path()).await?;
         // At once, since a history store may have taken the proofs by the time that they are missed.
         let later = tokio::spawn(later_history(config.data_dir.clone()));
-        let mut late = blobs()?;
-        late.files.retain(|path, it| lengths.get(path) != Some(&it.length));
+        let late = blobs.since(&early);
+        drop(early);
         for (name, files) in [(BLOBS, late), ("", notes), (HISTORY, history.clone())] {
             copy(files, data.join(name)).await.map_err(&written)?;
         }
@@ -195,6 +192,10 @@ fn pin(root: &Path, is_wanted: fn(&Path) -> bool) -> Result<Pinned, BackupError>
     Pinned::new(root, is_wanted).map_err(BackupError::at(root))
 }
 
+fn pin_blobs(config: &Config) -> Result<Pinned, BackupError> {
+    pin(&config.data_dir.join(BLOBS), |_| true)
+}
+
 /// A log that gets no reading will do if it has stood still for a whole try, as that of a stopped node does.
 async fn cut(config: &Config, blank: Manifest, scratch: &Path) -> Result<Cut, BackupError> {
     let mut last_end = None;
@@ -227,6 +228,7 @@ async fn try_to_cut(
     let time = now(config);
     sleep(pause).await;
     let entries = pin(&data_dir.join("log"), |it| is_in_log(it) && !it.ends_with("snapshot"))?;
+    let blobs = pin_blobs(config)?;
     if !notes.is_in_place() {
         return Ok(None);
     }
@@ -241,7 +243,7 @@ async fn try_to_cut(
     let is_new = |(_, reading)| time < reading && reading <= now(config);
     let is_current = readings.find(|it| it.0 == blank.coordinator).is_some_and(is_new);
     let manifest = Manifest { time, index: end.index, is_current, ..blank };
-    Ok(Some(Cut { manifest, notes, history, log }))
+    Ok(Some(Cut { manifest, notes, history, log, blobs }))
 }
 
 /// The small files at the top of the data directory, such as its owner's note and a hand-over.
