@@ -63,6 +63,7 @@ As of release 0.4.0. [The runbook](../docs/runbook.md#roll-back) has the usual s
 | A member stays away, and the others stay `repairing` | They serve, but it may have a proof that they lack. Start it, or [remove it](../docs/runbook.md#replace-add-or-remove-a-node) |
 | A node restarts before the rollback is complete, and then waits | Stop it, and run the command there again |
 | Several machines have new addresses | List those under `[peers]` in each `node.toml`. Afterwards [move the nodes](../docs/guides/coordinator.md#replace-one) |
+| A rollback to before a change of members is to be undone | Restore each member into a new folder, since the anchors in the old ones have given that change up |
 | The backup is from the middle of a change of members | Its newcomers take part too |
 | The backup is from before [an upgrade](../docs/runbook.md#upgrade), or from the seconds after its switch | The nodes may run the earlier release: then upgrade again. Start every member. One that took no part must first run the command with `--set-aside` |
 

@@ -7,5 +7,6 @@
 **Cause.** `-` was taken for a name, and a pipe's length of 0 was believed.
 
 **Fix.** `backup`, `verify-backup`, `restore` and `rollback` refuse `-`, pipes and devices, and say why. Streaming was not built: a job that lacks `pipefail` would keep half a backup without a word.
+`batch proof --out -` and `genesis new --out -` made the same file, and now refuse too.
 
 **Cost.** None. **Test.** `a_pipe_is_refused_by_name_and_no_file_takes_its_place`.

@@ -38,17 +38,25 @@ pub(crate) fn without_bom(text: &str) -> &str {
 }
 
 pub(crate) fn write(path: &Path, contents: impl AsRef<[u8]>) -> Outcome {
+    check_is_named(path)?;
     durable::replace(path, contents.as_ref()).map_err(|error| unwritable(path, &error))
 }
 
 /// Writes a file that must not be there yet.
 pub(crate) fn create(path: &Path, text: &str) -> Outcome {
+    check_is_named(path)?;
     durable::create(path, text.as_bytes(), Readers::Usual).map_err(|error| unwritable(path, &error))
 }
 
 /// The same for a file that only its owner may read.
 pub(crate) fn create_secret(path: &Path, text: &str) -> Outcome {
     durable::create(path, text.as_bytes(), Readers::Owner).map_err(|error| unwritable(path, &error))
+}
+
+/// Standard output is for a command's result, and whoever gives `-` wants no file of that name.
+fn check_is_named(path: &Path) -> Outcome {
+    let refusal = || unwritable(path, &io::Error::other("this command writes to no pipe"));
+    (path != Path::new("-")).then_some(()).ok_or_else(refusal)
 }
 
 pub(crate) fn create_folder(path: &Path) -> Outcome {

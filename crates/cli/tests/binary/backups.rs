@@ -204,6 +204,9 @@ fn a_pipe_is_refused_by_name_and_no_file_takes_its_place() {
             assert!(founder.fails(&line, BAD_INPUT, "wrong_place").contains("pipe"));
         }
     }
+    let card = format!("{},127.0.0.1:1,127.0.0.1:2", founder.run("coppice wallet address node-0"));
+    let line = format!("coppice genesis new --name other --coordinator {card} --out -");
+    founder.fails(&line, BAD_INPUT, "cannot_write");
     assert!(!founder.path("-").exists());
 }
 

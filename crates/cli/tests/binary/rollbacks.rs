@@ -1,5 +1,6 @@
 //! A rollback on real files: whose data is kept, and what becomes of the rest.
 
+use coppice_protocol::Anchor;
 use nix::sys::signal::Signal;
 
 use crate::network::{Network, flags};
@@ -66,4 +67,50 @@ fn the_newest_backup_is_kept_and_a_member_that_was_away_sets_its_data_aside() {
 
     network.nodes[0].stop(Signal::SIGTERM);
     assert!(network.founder.fails(&rollback(0), BAD_INPUT, "bad_rollback").contains("a new file"));
+}
+
+#[test]
+fn a_rollback_to_too_old_a_backup_is_undone_by_one_to_the_right_backup() {
+    let mut network = Network::start(3);
+    let take = |file| format!("coppice coordinator backup {file} {}", flags(0));
+    network.founder.run(&take("old.tar"));
+    let kept = pay(&network);
+    network.founder.run(&take("new.tar"));
+    for (name, has_payment) in [("old", false), ("new", true)] {
+        network.nodes.iter_mut().for_each(|node| _ = node.stop(Signal::SIGTERM));
+        let operator = &network.founder;
+        operator.run(&format!(
+            "rm -rf data-0 rollback.toml*; tar --extract --file {name}.tar data; mv data data-0"
+        ));
+        operator.run(&rollback(0));
+        if has_payment {
+            assert!(operator.run(&rollback(1)).contains("To undo that rollback"));
+            operator.run("mv rollback.toml.replaced rollback.toml");
+        }
+        operator.run("rm -r data-1 data-2");
+        [1, 2, 0].into_iter().for_each(|node| _ = operator.run(&rollback(node)));
+        network.nodes = (0..3).map(|node| network.start_node(node)).collect();
+        network.stranger().run("coppice status --wait --timeout 2m");
+        assert_eq!(is_paid(&network, &kept), has_payment);
+    }
+}
+
+#[test]
+fn a_rollback_goes_by_the_members_in_the_log_though_the_saved_anchor_is_behind() {
+    let mut network = Network::start(1);
+    network.nodes[0].stop(Signal::SIGTERM);
+    // A rollback makes a change of members too.
+    let change = network.founder.json(&rollback(0))["generation"].clone();
+    let stale = network.founder.read("data-0.anchor.toml");
+    network.nodes[0] = network.start_node(0);
+    let is_complete = || {
+        let chain = Anchor::unchecked_chain(&network.founder.read("data-0.anchor.toml"));
+        chain.is_some_and(|it| change == it.present().serial)
+    };
+    eventually("the change is complete", is_complete);
+    pay(&network);
+    network.nodes[0].stop(Signal::SIGTERM);
+    network.founder.write("data-0.anchor.toml", stale);
+    network.founder.run("rm rollback.toml");
+    assert_eq!(network.founder.json(&rollback(0))["change"], change);
 }

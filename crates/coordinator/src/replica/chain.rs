@@ -39,7 +39,8 @@ pub(crate) enum Bar {
     #[error(
         "the bridge's sheet {} is not this network's, so it serves nothing, whatever --trust-disk, \
          resume or rollback say. Check its Ethereum node. If that is true, the network was restored \
-         from before that sheet, or the sheet is false: the guardian must freeze the bridge",
+         from before that sheet: roll back to a backup that has it. If none has, or the sheet is \
+         false, the guardian must freeze the bridge",
         .0.number
     )]
     Contradicted(PostedSheet),

@@ -8,6 +8,7 @@ mod cancel;
 mod consent;
 mod init;
 mod list;
+mod origin;
 mod remove;
 mod replace;
 mod restore;

@@ -55,6 +55,12 @@ pub(crate) async fn run(arguments: Arguments, output: Output) -> Outcome {
         restore.listen_at(bind_address(&RpcUrl::of(here).place), bind_address(&here.peer));
     }
     let serving = ask_the_members(&backup, &restore, network).await?;
+    if serving.is_none() && restore.is_on_another_branch() {
+        let advice = "has been rolled back to before this backup's members. To rejoin that network, \
+                      start the node as it is. To undo that rollback, restore each member into a new \
+                      folder, and roll back again";
+        return Err(Failure::bad_input("wrong_place", format!("{} {advice}", folder.display())));
+    }
     // Until a change is complete, it needs its leavers as well as its newcomers.
     let (latest, present) = match &serving {
         Some(membership) => (membership.latest(), membership.present()),

@@ -19,7 +19,7 @@ older backup: let the running members reach that node, or use `coppice coordinat
 Example:
   coppice coordinator resume --config north/node.toml";
 
-/// Only a node that has applied its log can tell whether its data has the bridge's latest sheet.
+/// For data that has not been held against the bridge's latest sheet.
 pub(super) const BRIDGE_DECIDES: &str = "\
 This network has a bridge, which no operator's word overrides. Data from before the bridge's latest
 sheet never serves, since its money may have been paid out. The node's /readyz then says so.";

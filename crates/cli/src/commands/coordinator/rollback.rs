@@ -6,11 +6,11 @@ use std::path::{Path, PathBuf};
 use std::time::UNIX_EPOCH;
 
 use anyhow::Context;
-use coppice_coordinator::{Config, Inspection, StoppedNode, check_is_no_stream};
-use coppice_protocol::{Backup, Generation, GenesisFile, durable};
+use coppice_coordinator::{StoppedNode, check_is_no_stream};
+use coppice_protocol::{Anchor, Backup, Generation, GenesisFile, durable};
 use serde_json::json;
 
-use super::resume::BRIDGE_DECIDES;
+use super::origin::{Verdict, examine, refuse};
 use crate::failure::{Failure, Outcome};
 use crate::options::NodeOptions;
 use crate::output::Output;
@@ -38,7 +38,8 @@ pub(crate) struct Arguments {
     /// Join a rollback that the others have carried out, and set aside any data that it gave up
     #[arg(long)]
     set_aside: bool,
-    /// Go back to this node's data even if it lacks history or final proofs, which are then lost for good
+    /// Go back to this node's data even if it lacks history or final proofs, which are then lost for good,
+    /// or if it cannot be checked
     #[arg(long)]
     allow_incomplete: bool,
     /// Fail unless this is the last change of members that the kept backup has
@@ -55,18 +56,24 @@ pub(crate) async fn run(arguments: Arguments, output: Output) -> Outcome {
     let (mut node, own) = (StoppedNode::open(&config, key.address()).await?, key.address());
     let genesis = GenesisFile::load(&config.genesis)?;
     let found = read(&file, &genesis)?;
-    let is_first = found.is_none();
-    let (mut generation, replaced) = choose(found, &node, set_aside)?;
-    let is_new = is_first || replaced.is_some();
-    let members = generation.members().clone();
-    check_members(&generation, &node, to, set_aside)?;
-    let mut lines = Vec::from_iter(genesis.bridge.map(|_| BRIDGE_DECIDES.to_owned()));
-    if is_new {
+    found.iter().try_for_each(|it| check_is_unused(it, &node))?;
+    let (mut origin, mut lines) = (own_origin(found.as_ref(), &node, set_aside)?, Vec::new());
+    if let Some((backup, saved)) = origin.take() {
         // The previous release may have to open the files.
         drop(node);
-        lines.extend(check_is_whole(&config, allow_incomplete).await?);
+        match examine(&config, &genesis, allow_incomplete).await? {
+            Verdict::Fit(remarks, logged) => {
+                let logged =
+                    logged.filter(|it| saved.is_start_of(&it.membership()) && it.has_vote(own));
+                (origin, lines) = (Some((backup, logged.unwrap_or(saved))), remarks);
+            }
+            Verdict::LacksSheet(number) => lines.push(give_way(&backup, found.as_ref(), number)?),
+        }
         node = StoppedNode::open(&config, own).await?;
     }
+    let (mut generation, replaced) = choose(found, origin, &node, set_aside)?;
+    let members = generation.members().clone();
+    check_members(&generation, &node, to, set_aside)?;
     if members.includes(own) {
         generation.sign(&key);
     } else if !generation.is_agreed() {
@@ -77,11 +84,7 @@ pub(crate) async fn run(arguments: Arguments, output: Output) -> Outcome {
     if let Some(replaced) = replaced {
         let kept = file.with_added_extension("replaced");
         write(&kept, &replaced)?;
-        lines.push(format!(
-            "This node's data is newer, so the file begins again from it. If the others have \
-             started already, give that data up instead: run this command on {} with --set-aside.",
-            kept.display()
-        ));
+        lines.push(explain_new_file(&generation, &replaced, &kept));
     }
     write(&file, &generation)?;
     let (signers, holder) =
@@ -120,10 +123,6 @@ fn now() -> u64 {
     UNIX_EPOCH.elapsed().unwrap_or_default().as_secs()
 }
 
-fn refuse(reason: String) -> Failure {
-    Failure::bad_input("bad_rollback", format!("cannot roll back: {reason}"))
-}
-
 fn check_members(
     generation: &Generation,
     node: &StoppedNode,
@@ -144,27 +143,6 @@ fn check_members(
     Ok(())
 }
 
-/// Refuses data to which a rollback would lose what is kept for good. Gives what the operator should know of any other.
-async fn check_is_whole(config: &Config, allows_incomplete: bool) -> Outcome<Option<String>> {
-    let inspection = match Inspection::of_node(config).await {
-        Err(error) if allows_incomplete => return Ok(Some(format!("The check failed: {error}."))),
-        inspection => inspection?,
-    };
-    match (inspection.lacks(), inspection.unchecked) {
-        (Some(lacks), _) if allows_incomplete => {
-            Ok(Some(format!("The data is incomplete: {lacks}.")))
-        }
-        (Some(lacks), _) => Err(refuse(format!(
-            "this node's data is not whole: {lacks}. Begin on a member whose data is whole; if this \
-             data is newer than that, move it away first. If nothing better is left, add \
-             --allow-incomplete: what no other member's disk has is then lost for good"
-        ))),
-        (None, unchecked) => {
-            Ok(unchecked.map(|it| format!("The data was checked only in part: {it}.")))
-        }
-    }
-}
-
 /// Two histories under one generation would pass each other's fence.
 fn check_is_unused(generation: &Generation, node: &StoppedNode) -> Outcome {
     let is_outdone =
@@ -180,20 +158,59 @@ fn check_is_unused(generation: &Generation, node: &StoppedNode) -> Outcome {
     }
 }
 
-/// The generation to sign: the one that was `found`, or one from this node's data if that is newer. In
-/// that case it also gives the one that is replaced.
-fn choose(
-    found: Option<Generation>,
+/// This node's data, if the file is to begin with it: there is none yet, or the one that was `found` is older.
+fn own_origin(
+    found: Option<&Generation>,
     node: &StoppedNode,
     set_aside: bool,
-) -> Outcome<(Generation, Option<Generation>)> {
-    found.iter().try_for_each(|it| check_is_unused(it, node))?;
+) -> Outcome<Option<(Backup, Anchor)>> {
     let is_better = |(own, _): &(Backup, _)| {
         let is_outdone =
             |it: &Generation| own.is_newer_than(it.backup()) && own.generation != it.serial();
-        !set_aside && found.as_ref().is_none_or(is_outdone)
+        !set_aside && found.is_none_or(is_outdone)
     };
-    match (node.as_origin()?.filter(is_better), found) {
+    Ok(node.as_origin()?.filter(is_better))
+}
+
+/// Data that lacks the bridge's sheet is refused. If a rollback has made it, it only seems newer than the
+/// data that was `found`, and gives way to that.
+fn give_way(own: &Backup, found: Option<&Generation>, sheet: u64) -> Outcome<String> {
+    match found.is_some_and(|it| own.generation > it.backup().generation) {
+        true => {
+            Ok(format!("This node's data is of a rollback to before the bridge's sheet {sheet}."))
+        }
+        false => Err(refuse(format!(
+            "the bridge has balance sheet {sheet}, and this node's data does not, so it would never \
+             serve. Nothing was changed. Begin on a member whose data has that sheet: `coppice \
+             coordinator verify-backup` names each backup's"
+        ))),
+    }
+}
+
+fn explain_new_file(new: &Generation, replaced: &Generation, kept: &Path) -> String {
+    let kept = kept.display();
+    let mut text = format!(
+        "This node's data is newer, so the file begins again from it. If the others have started \
+         already, give that data up instead: run this command on {kept} with --set-aside."
+    );
+    if new.backup().generation > replaced.backup().generation {
+        text += &format!(
+            "\nThis data is from after an earlier rollback, and the other from before it. To undo \
+                 that rollback, move this node's data away, and go on with {kept} instead."
+        );
+    }
+    text
+}
+
+/// The generation to sign: one from this node's `origin`, or else the one that was `found`. In the first case
+/// it also gives the one that is replaced.
+fn choose(
+    found: Option<Generation>,
+    origin: Option<(Backup, Anchor)>,
+    node: &StoppedNode,
+    set_aside: bool,
+) -> Outcome<(Generation, Option<Generation>)> {
+    match (origin, found) {
         (Some((backup, anchor)), found) => {
             let serials = found.iter().chain(&node.installed).map(Generation::serial);
             let used = serials.fold(node.anchor.latest().serial, u64::max);

@@ -60,12 +60,15 @@ impl Report {
     pub(super) fn new(manifest: Manifest, inspection: Inspection) -> Report {
         let lacks = inspection.lacks();
         let is_whole = lacks.is_none() && inspection.unchecked.is_none();
-        Report { manifest, is_whole, lacks, inspection }
+        Report { manifest, is_whole, lacks, inspection: Inspection { anchor: None, ..inspection } }
     }
 
     pub(super) fn table(&self) -> Table {
         let Report {
-            manifest, lacks, inspection: Inspection { contents, unchecked, sheets }, ..
+            manifest,
+            lacks,
+            inspection: Inspection { contents, unchecked, sheets, .. },
+            ..
         } = self;
         let reach = match (manifest.is_current, lacks) {
             (true, None) => ", with all that was acknowledged before it was taken",

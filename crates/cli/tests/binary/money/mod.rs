@@ -6,3 +6,4 @@ mod network;
 mod replacing;
 mod story;
 mod theft;
+mod wrong_backup;

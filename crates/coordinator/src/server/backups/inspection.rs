@@ -9,7 +9,7 @@ use std::path::Path;
 use std::process::Command;
 
 use coppice_consensus::Disk;
-use coppice_market::{Bridge, Market, VERSION};
+use coppice_market::{Bridge, Market, PostedSheet, VERSION};
 use coppice_protocol::{Anchor, GenesisFile};
 use serde::{Deserialize, Serialize};
 
@@ -41,6 +41,9 @@ pub struct Inspection {
     pub unchecked: Option<String>,
     /// With a bridge, the last balance sheet that has settled, and the next if that is ready to be posted.
     pub sheets: Vec<Sheet>,
+    /// The text of a trust anchor at the log's last era. The saved one may be behind that, if its disk was full.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub anchor: Option<String>,
 }
 
 /// A balance sheet, as the bridge's contract knows it.
@@ -69,7 +72,8 @@ impl Inspection {
         let start = own_state(&disk, data_dir, &file)?;
         let entries = disk.commands_by_entry().map_err(BackupError::at(data_dir))?;
         drop(disk);
-        if start.is_none() && file.rules_version(Anchor::of_founders(&file).latest()) < VERSION {
+        let founders = Anchor::of_founders(&file);
+        if start.is_none() && file.rules_version(founders.latest()) < VERSION {
             return Self::of_earlier_release(data_dir, genesis, has_store).await;
         }
         let Replay { market, before, chapters, is_cut_short } =
@@ -81,6 +85,7 @@ impl Inspection {
             contents: contents.await.map_err(BackupError::at(data_dir))?,
             unchecked: is_cut_short.then(|| "the end of its log is the next release's".into()),
             sheets: sheets_of(&market),
+            anchor: founders.advanced_to(market.membership()).map(|it| it.to_toml()),
         })
     }
 
@@ -98,7 +103,7 @@ impl Inspection {
         Ok(Inspection {
             contents: contents.map_err(BackupError::at(data_dir))?,
             unchecked: Some("its log is of an earlier release, which has no such check".into()),
-            sheets: Vec::new(),
+            ..Inspection::default()
         })
     }
 
@@ -119,6 +124,17 @@ impl Inspection {
             true => serde_json::from_slice(&answer.stdout).map_err(|it| failed(it.into())),
             false if complaint.contains(r#""code":"usage""#) => Ok(None),
             false => Err(failed(std::io::Error::other(complaint.trim()))),
+        }
+    }
+
+    /// Whether it is known to be from before the sheet that is `posted`, or to have another in its place.
+    pub fn lacks_sheet(&self, posted: PostedSheet) -> bool {
+        match self.sheets.iter().find(|it| it.number == posted.number) {
+            Some(own) => own.short_hash != posted.short_hash,
+            None => {
+                self.unchecked.is_none()
+                    && self.sheets.last().is_some_and(|it| it.number < posted.number)
+            }
         }
     }
 

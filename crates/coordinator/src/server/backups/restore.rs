@@ -34,7 +34,7 @@ pub struct Restore<'a> {
     pub path: PathBuf,
     /// The folder's settings if it has any, and else the backup's.
     pub config: Config,
-    /// The folder's trust anchor if it has one, and else the backup's.
+    /// The folder's trust anchor, unless it has none or the backup's continues it.
     pub anchor: Anchor,
 }
 
@@ -55,8 +55,14 @@ impl<'a> Restore<'a> {
             true => saved_anchor(&config)?,
             false => backup.anchor.clone(),
         };
+        let anchor = anchor.advanced_to(&backup.anchor.membership()).unwrap_or(anchor);
         let settings = text.parse().expect("it has just been parsed");
         Ok(Restore { backup, settings, path, config, anchor })
+    }
+
+    /// Whether the folder has been in a rollback that gave up some of the backup's changes of members.
+    pub fn is_on_another_branch(&self) -> bool {
+        !self.anchor.covers(&self.backup.anchor.membership())
     }
 
     /// Has the node listen at other places than its settings say.
