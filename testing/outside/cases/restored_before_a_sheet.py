@@ -16,7 +16,12 @@ async def restore(cluster: Bridged, copy: str) -> None:
         await cluster.copy(f"n{n}/{copy}", f"n{n}/data")
         cluster.forget(n)
     if WAY == "rollback":
-        for n in [*NODES] * 2: cluster.cli("coordinator", "rollback", f"{copy}.toml", "--config", f"n{n}/node.toml")
+        for n in [*NODES] * 2:
+            # The command refuses old data if it can read the chain.
+            settings = (cluster.folder / f"n{n}/node.toml").read_text().splitlines()
+            (cluster.folder / f"n{n}/offline.toml").write_text("\n".join(it for it in settings if not it.startswith("ethereum")))
+            flags = [f"n{n}/offline.toml", "--allow-incomplete"] if copy == "old" else [f"n{n}/node.toml"]
+            cluster.cli("coordinator", "rollback", f"{copy}.toml", "--config", *flags)
     for n in NODES: cluster.start(n, *["--trust-disk"] * (WAY == "trust"))
     await asyncio.sleep(3)
     for n in NODES if WAY == "resume" else (): cluster.cli("coordinator", "resume", "--config", f"n{n}/node.toml")

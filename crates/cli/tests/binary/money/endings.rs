@@ -60,9 +60,11 @@ fn escape(network: &Bridged) {
 #[test]
 fn five_coordinators_restored_from_before_a_sheet_acknowledge_no_write() {
     const RESUME: &str = "for n in node-?/; do coppice coordinator resume --config $n; done";
-    // The nodes that stopped last have the newest data.
+    // The nodes that stopped last have the newest data. The command refuses it if it can read the chain.
     const ROLLBACK: &str = "for n in 4 3 2 1 0 4 3 2 1 0; do \
-        coppice coordinator rollback rollback.toml --config node-$n || exit 1; done; \
+        sed '/^ethereum/d' node-$n/node.toml > node-$n/offline.toml; \
+        coppice coordinator rollback rollback.toml --config node-$n/offline.toml --allow-incomplete \
+        || exit 1; done; \
         test $(ls node-?/anchor.generation.toml | wc -l) = 5";
     let Some(mut network) = Bridged::start(SIZE) else { return };
     let spender = network.depositor(DEPOSIT);
