@@ -11,7 +11,7 @@ L = Desk(founder=first_release())
 
 async def switch(times):
     failures = []
-    for release in ["0.2.1", "0.3.0", L.cli("--version").split()[1]][:times]:
+    for release in ["0.2.1", "0.3.0", "0.4.1", L.cli("--version").split()[1]][:times]:
         answers = [await L.attempt("coordinator", "upgrade", "--config", f"n{n}/node.toml") for n in (0, 1)]
         await L.see(90, lambda: all(L.status(n).get("version", "").startswith(release) for n in L.nodes), "the switch")
         assert await L.healthy() is not None
@@ -42,7 +42,7 @@ async def main():
         L.stop(n)
         await L.copy(f"n{n}", f"backup{n}")
     await start_all()
-    times = 1 if "early" in sys.argv else 3
+    times = 1 if "early" in sys.argv else 4
     broken = await switch(times)
     if not CONTROL:
         await roll_back()

@@ -4,7 +4,7 @@ use std::thread;
 
 use coppice_ethereum::LocalChain;
 use coppice_lab::live::cluster::PortBlock;
-use coppice_testbed::CONTRACT_TOOLS as TOOLS;
+use coppice_testbed::{BadProvider, CONTRACT_TOOLS as TOOLS, Habits};
 use nix::sys::signal::Signal;
 use serde_json::{Value, json};
 use tokio::runtime::Runtime;
@@ -188,8 +188,9 @@ fn settling_leaves_orphans_out_and_stops_where_the_contract_would_refuse() {
     let block = said.lines().next().unwrap().strip_prefix("kestrel/3 settled in block ").unwrap();
     assert_eq!(said.lines().nth(1), Some(&*format!("kestrel/4 settled in block {block}")));
 
-    operator.run(&format!("{submit} --rewind-to 3"));
-    assert!(operator.fails(&settle, REFUSED, "contract_refuses").contains("never undoes"));
+    operator.run("echo other | coppice batch submit - --wait --rewind-to 3");
+    let advice = operator.fails(&settle, REFUSED, "contract_refuses");
+    assert!(advice.contains("never undoes") && advice.contains("--rewind-to 4."), "{advice}");
     operator.run(&format!("{submit} --rewind-to 4"));
     operator.run("coppice rollup register wren --depth 0 --leaf-work 20ms");
     operator.run(&format!("{submit} --rollup wren"));
@@ -205,6 +206,82 @@ fn settling_leaves_orphans_out_and_stops_where_the_contract_would_refuse() {
     let heir = contract_of(&operator, "kestrel --from 7");
     operator.run(&settle.replace(&contract, &heir));
     assert_eq!(anvil.settled(&heir), [7]);
+}
+
+#[test]
+fn the_settler_sends_without_the_finalized_state_and_reports_only_what_logs_have_shown() {
+    let Some(anvil) = Anvil::start() else { return };
+    let network = Network::start(1);
+    let (operator, _prover) = (operator(&anvil, &network, "kestrel"), network.prover());
+    let habits = Habits { hides_receipts: true, ..Habits::default() };
+    let provider = anvil.runtime.block_on(BadProvider::before(&anvil.chain, habits));
+    let through = format!("--ethereum-url {}", provider.url());
+    let contract = contract_of(&operator, &format!("kestrel {through}"));
+    let settle = format!("coppice rollup settle kestrel --contract {contract} {through}");
+
+    let last_finalized = Some(number(&anvil.request("eth_blockNumber", json!([]))));
+    provider.behave(Habits { last_finalized, states: Some(128), ..habits });
+    anvil.request("anvil_mine", json!([150]));
+    operator.run("coppice batch submit batch.txt --wait");
+    let settler = operator.start(&settle);
+    eventually("the batch is mined", || anvil.settled(&contract) == [0]);
+    provider.behave(habits);
+    settler.read_until("kestrel/0 settled in block ");
+
+    provider.behave(Habits { log_lag: 40, ..habits });
+    operator.run("coppice batch submit batch.txt --wait");
+    let said = operator.run(&format!("{settle} --timeout 2m"));
+    assert!(said.starts_with("kestrel/1 settled in block "), "{said}");
+}
+
+#[test]
+fn nothing_settles_on_a_fork_until_the_operator_has_named_it_and_a_contract_can_start_with_a_rewind()
+ {
+    let Some(anvil) = Anvil::start() else { return };
+    let network = Network::start(1);
+    let (operator, mut prover) = (operator(&anvil, &network, "kestrel"), network.prover());
+    let contract = contract_of(&operator, "kestrel");
+    let settle = |contract: &str| format!("coppice rollup settle kestrel --contract {contract}");
+    let submit = "coppice batch submit batch.txt --wait";
+    operator.run(&format!("{submit} && {submit} && {submit}"));
+    prover.0.stop(Signal::SIGTERM);
+    operator.run("coppice batch submit batch.txt --rewind-to 0 && coppice batch abandon kestrel/3");
+
+    operator.fails(&format!("{} > settled.json", settle(&contract)), REFUSED, "start_needed");
+    operator.fails("coppice rollup deploy kestrel --from 3", REFUSED, "start_needed");
+    assert_eq!(anvil.settled(&contract), [0]);
+
+    let _prover = network.prover();
+    operator.run("echo corrected | coppice batch submit - --wait --rewind-to 0");
+    let heir = contract_of(&operator, "kestrel --from 3");
+    operator.run(&format!("{} && {}", settle(&contract), settle(&heir)));
+    assert_eq!((anvil.settled(&contract), anvil.settled(&heir)), (vec![0, 3], vec![3]));
+}
+
+#[test]
+fn a_settlement_that_waits_in_the_pool_is_withdrawn_after_a_rewind() {
+    let Some(anvil) = Anvil::start() else { return };
+    let network = Network::start(1);
+    let (operator, mut prover) = (operator(&anvil, &network, "kestrel"), network.prover());
+    let contract = contract_of(&operator, "kestrel");
+    operator.run("coppice batch submit batch.txt --wait");
+    prover.0.stop(Signal::SIGTERM);
+    let sender = operator.run("coppice wallet address");
+    let sent = |at| number(&anvil.request("eth_getTransactionCount", json!([sender, at])));
+    let nonce = sent("latest");
+    anvil.request("evm_setIntervalMining", json!([0]));
+    let mut settler =
+        operator.start(&format!("coppice rollup settle kestrel --contract {contract}"));
+    eventually("it has sent the batch", || sent("pending") > nonce);
+
+    // These blocks have room for a transfer, and none for a settlement.
+    operator.run("echo other | coppice batch submit - --rewind-to start");
+    anvil.request("evm_setBlockGasLimit", json!([40_000]));
+    eventually("the nonce is used", || {
+        anvil.request("evm_mine", json!([]));
+        sent("latest") > nonce
+    });
+    assert_eq!((settler.end(), anvil.settled(&contract)), (Some(0), vec![]));
 }
 
 #[test]

@@ -2,6 +2,7 @@
 
 mod inflows;
 mod leaving;
+mod misled;
 mod sheets;
 mod solvency;
 mod vectors;
@@ -86,9 +87,11 @@ impl Bridged {
     /// What `coordinator` would say if its Ethereum node called this `block` finalized.
     fn sighting(&self, coordinator: Address, block: usize) -> Sighting {
         let contract = &self.chain.blocks[block];
+        let is_repeat = self.bridge().awaits_repeat(coordinator, self.world.market.membership());
         Sighting {
             coordinator,
             serial: self.bridge().next_sighting(coordinator),
+            read_after: is_repeat.then_some(self.bridge().moment()),
             time: contract.now,
             inflows: contract.inflows_after(self.bridge().inflow_count()).into(),
             posted: contract.posted(),
@@ -100,8 +103,29 @@ impl Bridged {
         self.world.apply(Command::Sighting(sighting)).unwrap();
     }
 
+    /// Those of these `members` for whom the market waits read their Ethereum nodes again, and find the same.
+    fn repeat(&mut self, members: &[Address]) {
+        for &member in members {
+            let (bridge, known) = (self.bridge(), self.world.market.membership());
+            if bridge.awaits_repeat(member, known) {
+                let (serial, read_after) = (bridge.next_sighting(member), Some(bridge.moment()));
+                self.say(Sighting {
+                    serial,
+                    read_after,
+                    ..bridge.sighting_of(member).unwrap().clone()
+                });
+            }
+        }
+    }
+
+    /// Everybody stands by its last word.
+    fn all_repeat(&mut self) {
+        self.repeat(&self.enrolled());
+    }
+
     fn sight(&mut self, members: &[Address]) {
         members.iter().for_each(|&it| self.say(self.sighting(it, self.chain.finalized)));
+        self.all_repeat();
     }
 
     /// The whole chain is finalized, and every member sees that.
@@ -160,6 +184,7 @@ impl Bridged {
                 self.world.apply(Command::Ready(Readiness { coordinator, serial, stage, time }))?;
             }
         }
+        self.all_repeat();
         Ok(())
     }
 
