@@ -16,7 +16,7 @@ const ETHEREUM_PATIENCE: Duration = Duration::from_secs(60);
 
 pub(super) enum Verdict {
     /// With what the operator should know, and the anchor at the log's last era, if that is known.
-    Fit(Vec<String>, Option<Anchor>),
+    Fit(Vec<String>, Option<Box<Anchor>>),
     /// The bridge has the sheet with this number, and the data does not. So it can never serve.
     LacksSheet(u64),
 }
@@ -63,7 +63,7 @@ pub(super) async fn examine(
     }
     remarks.extend(inspection.unchecked.map(|it| format!("The data was not fully checked: {it}.")));
     let anchor = inspection.anchor.and_then(|text| Anchor::from_toml(&text, genesis).ok());
-    Ok(Verdict::Fit(remarks, anchor.and_then(|it| it.back_at(it.present().serial))))
+    Ok(Verdict::Fit(remarks, anchor.and_then(|it| it.back_at(it.present().serial)).map(Box::new)))
 }
 
 /// At the latest block, since that is the one by which the nodes will judge.

@@ -1,6 +1,6 @@
 //! `coppice coordinator restore`
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use coppice_coordinator::{BackupFile, Config, Inspection, Restore};
 use coppice_market::{Member, Membership};
@@ -56,10 +56,7 @@ pub(crate) async fn run(arguments: Arguments, output: Output) -> Outcome {
     }
     let serving = ask_the_members(&backup, &restore, network).await?;
     if serving.is_none() && restore.is_on_another_branch() {
-        let advice = "has been rolled back to before this backup's members. To rejoin that network, \
-                      start the node as it is. To undo that rollback, restore each member into a new \
-                      folder, and roll back again";
-        return Err(Failure::bad_input("wrong_place", format!("{} {advice}", folder.display())));
+        return Err(rolled_back(&folder));
     }
     // Until a change is complete, it needs its leavers as well as its newcomers.
     let (latest, present) = match &serving {
@@ -75,11 +72,7 @@ pub(crate) async fn run(arguments: Arguments, output: Output) -> Outcome {
         ));
     };
     restore.carry_out(serving.as_ref())?;
-    // A restore gives nothing up, and may be for the key alone. So only a rollback refuses what is not whole.
-    let inspection = Inspection::of_node(&restore.config).await.unwrap_or_else(|error| {
-        Inspection { unchecked: Some(error.to_string()), ..Inspection::default() }
-    });
-    let found = Report::new(backup.manifest, inspection);
+    let found = Report::new(backup.manifest, inspect(&restore.config).await);
     drop(progress);
 
     let (config, missing) = (restore.path.display(), missing_secrets(&restore.config));
@@ -121,6 +114,19 @@ pub(crate) async fn run(arguments: Arguments, output: Output) -> Outcome {
     let text = format!("Restored {config}.\n{}\n{}", found.table(), steps.join("\n"));
     output.once_applied().print(&report, text);
     Ok(())
+}
+
+fn rolled_back(folder: &Path) -> Failure {
+    let advice = "has been rolled back to before this backup's members. To rejoin that network, start \
+                  the node as it is. To undo that rollback, restore each member into a new folder, \
+                  and roll back again";
+    Failure::bad_input("wrong_place", format!("{} {advice}", folder.display()))
+}
+
+/// A restore gives nothing up, and may be for the key alone. So only a rollback refuses what is not whole.
+async fn inspect(config: &Config) -> Inspection {
+    let unchecked = |error| Inspection { unchecked: Some(format!("{error}")), ..<_>::default() };
+    Inspection::of_node(config).await.unwrap_or_else(unchecked)
 }
 
 fn parse_place(card: &str) -> Outcome<Member> {

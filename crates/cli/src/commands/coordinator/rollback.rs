@@ -65,7 +65,7 @@ pub(crate) async fn run(arguments: Arguments, output: Output) -> Outcome {
             Verdict::Fit(remarks, logged) => {
                 let logged =
                     logged.filter(|it| saved.is_start_of(&it.membership()) && it.has_vote(own));
-                (origin, lines) = (Some((backup, logged.unwrap_or(saved))), remarks);
+                (origin, lines) = (Some((backup, logged.map_or(saved, |it| *it))), remarks);
             }
             Verdict::LacksSheet(number) => lines.push(give_way(&backup, found.as_ref(), number)?),
         }
