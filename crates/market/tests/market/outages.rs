@@ -78,6 +78,32 @@ fn a_clock_that_leaps_at_every_reading_does_not_slow_the_lease_clock() {
 }
 
 #[test]
+fn on_a_slow_log_a_clock_that_stays_ahead_does_not_slow_the_lease_clock() {
+    let lease_time_with = |ahead: Span| {
+        let mut world = World::new(Policy::Timeout, 0);
+        let (mut now, mut midway) = (world.market.now(), LeaseTime::default());
+        for round in 0..100 {
+            now = now + Span(1_300);
+            for (place, member) in COORDINATORS.into_iter().enumerate() {
+                let time = if place == 0 { now + ahead } else { now };
+                world
+                    .apply(Command::Reading(Reading { time, ..world.reading(member, now) }))
+                    .unwrap();
+            }
+            if round == 20 {
+                midway = world.market.lease_time();
+            }
+        }
+        world.market.lease_time() - midway
+    };
+    let (with_right_clocks, with_one_ahead) = (lease_time_with(Span::ZERO), lease_time_with(HOUR));
+    assert!(
+        with_one_ahead + SECOND >= with_right_clocks,
+        "{with_one_ahead:?}, {with_right_clocks:?}"
+    );
+}
+
+#[test]
 fn a_slash_that_falls_due_as_an_outage_ends_has_its_true_date() {
     let (mut world, _) = ada_holds_the_job(WINDOW);
     let mut just_before = world.market.clone();
