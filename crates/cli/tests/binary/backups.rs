@@ -189,6 +189,21 @@ fn data_that_lacks_a_final_proof_is_backed_up_and_rolled_back_to_only_on_purpose
 }
 
 #[test]
+fn data_whose_log_ends_before_its_history_is_not_whole() {
+    let mut network = Network::start(1);
+    network.nodes[0].stop(Signal::SIGTERM);
+    network.founder.run("cp -a data-0/log earlier-log");
+    network.nodes[0] = network.start_node(0);
+    network.founder.run(WHOLE);
+    Load::start(&network).end();
+    assert_eq!(back_up(&network, 0, "sound.tar")["is_whole"], true);
+    network.nodes[0].stop(Signal::SIGTERM);
+    network.founder.run("rm -r data-0/log && mv earlier-log data-0/log");
+    let line = format!("coppice coordinator backup bad.tar {}", flags(0));
+    assert!(network.founder.fails(&line, FAILED, "not_whole").contains("its log is cut short"));
+}
+
+#[test]
 fn a_pipe_is_refused_by_name_and_no_file_takes_its_place() {
     let network = Network::start(1);
     let (founder, node) = (&network.founder, flags(0));

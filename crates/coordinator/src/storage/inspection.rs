@@ -28,6 +28,9 @@ pub struct Contents {
     pub batches_without_inputs: usize,
     /// How much of history is in the history store, and may be nowhere else.
     pub history_store_bytes: u64,
+    /// How many log entries history has come past.
+    #[serde(skip)]
+    pub(crate) entries: u64,
 }
 
 impl Contents {
@@ -43,13 +46,14 @@ impl Contents {
         let read = async {
             Shortfall::of(&open_table_as_found(data_dir).await?, has_store, before, chapters).await
         };
-        let Shortfall { gaps, artifacts, written_off, stored_bytes } = match read.await {
+        let Shortfall { gaps, artifacts, written_off, stored_bytes, entries } = match read.await {
             Err(error) if is_damage(&error) => {
                 contents.damage.push(format!("its history is damaged ({error})"));
                 Shortfall::default()
             }
             read => read?,
         };
+        contents.entries = entries;
         contents.missing_history = gaps.into_iter().map(|gap| gap.into_inner()).collect();
         (contents.written_off, contents.history_store_bytes) = (written_off.len(), stored_bytes);
 

@@ -62,10 +62,10 @@ impl Inspection {
     pub async fn of(data_dir: &Path, genesis: &Path, has_store: bool) -> Result<Self, BackupError> {
         let file = GenesisFile::load(genesis)?;
         let disk = Disk::open(&data_dir.join("log")).await.map_err(NodeError::from)?;
-        if disk.end().is_none() {
+        let Some(end) = disk.end() else {
             let damage = vec!["its log is damaged or missing".into()];
             return Ok(Self { contents: Contents { damage, ..<_>::default() }, ..<_>::default() });
-        }
+        };
         let start = own_state(&disk, data_dir, &file)?;
         let entries = disk.commands_by_entry().map_err(BackupError::at(data_dir))?;
         drop(disk);
@@ -77,8 +77,16 @@ impl Inspection {
                 .await
                 .map_err(BackupError::at(data_dir))?;
         let contents = Contents::of(data_dir, has_store, (Some(before), chapters), Some(&market));
+        let mut contents = contents.await.map_err(BackupError::at(data_dir))?;
+        // One bad length looks like a torn tail. After a rollback, the node would disown all of such a history.
+        if contents.entries > end.index + 1 {
+            let last = end.index;
+            contents
+                .damage
+                .push(format!("its log is cut short at entry {last}, before its history"));
+        }
         Ok(Inspection {
-            contents: contents.await.map_err(BackupError::at(data_dir))?,
+            contents,
             unchecked: is_cut_short.then(|| "the end of its log is the next release's".into()),
             sheets: sheets_of(&market),
         })

@@ -36,6 +36,8 @@ pub(in crate::storage) struct Shortfall {
     pub(in crate::storage) written_off: BTreeSet<Artifact>,
     /// How much is in the history store.
     pub(in crate::storage) stored_bytes: u64,
+    /// How many log entries the table has come past.
+    pub(in crate::storage) entries: u64,
 }
 
 /// The blobs from which a node can make an artifact.
@@ -79,7 +81,9 @@ impl Shortfall {
             _ => None,
         });
         let (written_off, stored_bytes) = (marked.collect(), store.bytes());
-        let mut shortfall = Shortfall { written_off, stored_bytes, ..Shortfall::default() };
+        let entries = entry_of_page(coverage.next);
+        let mut shortfall =
+            Shortfall { written_off, stored_bytes, entries, ..Shortfall::default() };
 
         // A node writes only those chapters again that its table has not come to.
         let mut head = before.unwrap_or(coverage.head);
