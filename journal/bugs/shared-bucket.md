@@ -3,7 +3,7 @@
 **How it showed.** By reading. Each node deleted its local rows once it had read them back from its store, and the guide let nodes share a bucket.
 So five members had one copy of old history between them.
 
-**Fix.** Before each volume goes, the node asks its peers for their bucket's name, and whether they have those pages (`cold/evict.rs`).
+**Fix.** Before each volume goes, the node asks its peers for their bucket's name, and whether they have those pages (`cold/outside.rs`).
 It needs one yes from a member whose bucket is another, or who has none. That member's copy stays outside this bucket whatever it evicts, so two nodes that ask at once need no order.
 
 | option | why not |
@@ -17,7 +17,7 @@ It needs one yes from a member whose bucket is another, or who has none. That me
 
 **Cost.** One round of requests for each volume, and one every 10 s. Members whose buckets all have one name, even on different servers, keep history on their disks until one changes.
 
-**What is left.** Nothing refuses to remove the last member with another bucket. The status says so afterwards.
+**What was left.** [The proofs that the pages call for](evicted-on-pages-alone.md), and [the removal of the last member with another bucket](last-member-outside-the-bucket.md).
 
 **Tests.** `history_store/shared_bucket.rs`.
 

@@ -20,12 +20,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use tokio::time::{Instant, sleep, timeout};
 
-use super::{
-    Storage,
-    artifact::Artifact,
-    blobs::clamp,
-    history::{Cold, Search},
-};
+use super::{Storage, artifact::Artifact, blobs::clamp, history::Search};
 
 /// A peer that has not answered a short request by now may be frozen, so another is asked as well.
 const HEDGE_AFTER: Duration = Duration::from_millis(100);
@@ -113,7 +108,7 @@ pub(super) enum Request {
     ArtifactPiece(Artifact, Range<usize>),
     /// Nothing, if no worker that the peer cannot reach may have a blob that the peer has lost.
     AwaitsNoWorker,
-    /// The name of the peer's bucket, if it has one, and whether it has these pages.
+    /// The name of the peer's bucket, if it has one, and whether it has synced these pages and their artifacts.
     Bucket(Range<u64>),
 }
 
@@ -135,10 +130,7 @@ impl Storage {
                 encode(&self.kept(artifact).await.ok()?.map(|it| it.slice(clamp(&range, it.len()))))
             }
             Request::AwaitsNoWorker => encode(&(!self.workers.may_get_blobs_back()).then_some(())),
-            Request::Bucket(pages) => {
-                let has_them = self.reaches(&pages).await.ok()? && !self.history.is_damaged();
-                encode(&Some((self.cold.as_ref().map(Cold::bucket), has_them)))
-            }
+            Request::Bucket(pages) => encode(&Some(self.answer_bucket(&pages).await)),
             Request::Locate(blobs) => encode(&Some(self.answer_locate(&blobs))),
             Request::Prefixes(prefixes) => encode(&Some(self.own_prefixes(&prefixes).await)),
             Request::Artifact(artifact) => encode(&self.kept(artifact).await.ok()?),

@@ -37,6 +37,7 @@ mod guises;
 mod head_starts;
 mod interruptions;
 mod introductions;
+mod last_outside;
 mod last_report;
 mod later_eras;
 mod leavers;

@@ -167,7 +167,7 @@ fn members_after(
 }
 
 async fn completion(client: &Client, proposal: &Proposal) -> Outcome {
-    let (mut said, mut incomplete_since) = (Vec::new(), None);
+    let (mut said, mut incomplete_since, began) = (Vec::new(), None, Instant::now());
     // A majority may agree on the same again, in place of their cancels.
     let is_it = |it: &Proposal| {
         it.serial >= proposal.serial
@@ -193,6 +193,9 @@ async fn completion(client: &Client, proposal: &Proposal) -> Outcome {
         }
         let mut news = progress(&membership);
         news.extend(bridge_progress(client, &membership).await?);
+        if membership.transition.is_some() && began.elapsed() >= REMOVAL_TIMEOUT {
+            news.extend(troubled_stores(client).await);
+        }
         news.extend(incomplete_removal(&membership).filter(|_| {
             incomplete_since.get_or_insert_with(Instant::now).elapsed() >= REMOVAL_TIMEOUT
         }));
@@ -200,6 +203,13 @@ async fn completion(client: &Client, proposal: &Proposal) -> Outcome {
         said = news;
         sleep(POLL).await;
     }
+}
+
+/// A member's history store can hold a change up, until an operator acts.
+async fn troubled_stores(client: &Client) -> Vec<String> {
+    let nodes = client.node_statuses().await.into_iter().filter_map(|(_, status)| status.ok());
+    let troubles = nodes.filter_map(|node| Some((node.coordinator, node.history_store?.trouble?)));
+    troubles.map(|(member, trouble)| format!("The history store of {member}: {trouble}.")).collect()
 }
 
 /// What the change under way needs of the network's bridge, if anything.

@@ -123,7 +123,7 @@ impl Storage {
         self.census_without(&self.dead_leavers(), artifact, proved).await
     }
 
-    pub(super) fn dead_leavers(&self) -> BTreeSet<Address> {
+    pub(in crate::storage) fn dead_leavers(&self) -> BTreeSet<Address> {
         self.losses.lock().dead_leavers.clone()
     }
 

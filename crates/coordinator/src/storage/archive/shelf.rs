@@ -4,7 +4,7 @@
 //! copy in the history store does not stand in for those. So a node may lose its store or give it up,
 //! and its gaps and pending rows then name all that it lacks.
 
-use std::sync::atomic::Ordering::Relaxed;
+use std::{ops::Range, sync::atomic::Ordering::Relaxed};
 
 use bytes::Bytes;
 use coppice_proof::Digest;
@@ -12,7 +12,7 @@ use coppice_protocol::codec::{decode, encode};
 use futures::future::{join_all, ready};
 use futures::{StreamExt, TryStreamExt, stream};
 
-use super::{ARTIFACTS_PER_POLL, Artifact, OBTAINED_AT_ONCE};
+use super::{ARTIFACTS_PER_POLL, Artifact, OBTAINED_AT_ONCE, losses::MARK};
 use crate::machine::disk::Change;
 use crate::storage::history::{Cold, Key, View};
 use crate::storage::lookup::{Lookup, Unknown};
@@ -35,6 +35,41 @@ impl Storage {
         };
         let complete = |(own, &artifact)| self.or_in_store(own, move |cold| cold.holding(artifact));
         join_all(own.into_iter().zip(artifacts).map(complete)).await
+    }
+
+    /// Whether this node holds each artifact that these `pages` of its table call for, or has written it off.
+    /// Only a pin tells which page calls for one, so any of the backlog may be among them.
+    pub(in crate::storage) async fn holds_artifacts_of(
+        &self,
+        pages: &Range<u64>,
+    ) -> Result<bool, Unknown> {
+        let mut keys = Key::all_pending();
+        loop {
+            let view = self.history.view().await?;
+            let rows = view.read(|table| table.scan(keys.clone(), ARTIFACTS_PER_POLL)).await?;
+            drop(view);
+            let Some((last, _)) = rows.last() else { return Ok(true) };
+            keys.start = [last.as_slice(), &[0]].concat();
+            let mut wanted = Vec::new();
+            for (key, _) in rows.iter().filter(|(_, value)| *value != MARK) {
+                let Some(Key::Pending(artifact)) = decode(key) else { return Err(Unknown) };
+                wanted.extend(
+                    (!self.is_only_for_later(artifact, pages.end).await?).then_some(artifact),
+                );
+            }
+            if !self.holdings(&wanted).await.iter().all(|digest| matches!(digest, Ok(Some(_)))) {
+                return Ok(false);
+            }
+        }
+    }
+
+    /// Whether no page before `end` calls for `artifact`. Under load some recent one is always on its way.
+    async fn is_only_for_later(&self, artifact: Artifact, end: u64) -> Result<bool, Unknown> {
+        let is_later = self.pins.lock().get(&artifact).is_some_and(|pin| pin.page >= end);
+        let (true, Artifact::Forgery(proof)) = (is_later, artifact) else { return Ok(is_later) };
+        // The same forgery may have come before.
+        let earlier = Key::Caller(proof, 0).encode()..Key::Caller(proof, end).encode();
+        Ok(self.history.view().await?.read(|table| table.scan(earlier, 1)).await?.is_empty())
     }
 
     /// Completes the table's `own` answer. The table is read first, since copies leave it for the store.

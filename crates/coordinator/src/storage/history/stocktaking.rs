@@ -18,6 +18,11 @@ const PAGES_PER_STEP: usize = 256;
 const END: u64 = u64::MAX;
 
 impl Storage {
+    /// Whether the pass has ended, so that the pending rows name all the artifacts that the table lacks.
+    pub(super) async fn has_taken_stock(&self) -> Result<bool, Unknown> {
+        Ok(self.history.view().await?.stocktaking_resumes_at(self.cold.is_some()).await? == END)
+    }
+
     /// Carries on with the pass, and says whether it has ended.
     pub(in crate::storage) async fn take_stock(&self) -> Result<bool, Stopped> {
         loop {

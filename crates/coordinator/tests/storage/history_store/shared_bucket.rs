@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use super::scene::{LOCAL_BYTES, Scene};
-use crate::world::{Conduct, wait};
+use crate::world::{Conduct, RETENTION, wait};
 
 impl Scene {
     /// Three members with no history yet, of which the first few use one bucket, and the others their own.
@@ -91,4 +91,35 @@ async fn members_that_have_evicted_to_one_bucket_say_so_until_one_has_another() 
     assert!(!(0..3).any(|node| scene.warns(node)));
     scene.lose_first_bucket().await;
     scene.check_alone(2).await;
+}
+
+/// It learns of the proofs from a peer's pages, or else from its own log.
+#[tokio::test(start_paused = true)]
+async fn a_member_with_no_store_counts_only_once_it_has_the_proofs_that_its_pages_call_for() {
+    for replays in [false, true] {
+        let mut scene = Scene::sharing(2).await;
+        scene.world.cut_power(2).await;
+        scene.world.stores.remove(&2);
+        scene.grow(40).await;
+        // The blobs are pruned, so only the archives have the proofs.
+        wait(3 * RETENTION).await;
+        let before = scene.table_bytes(0).await;
+        scene.world.set_conduct(&[0, 1], Conduct::LosesFinalProofs);
+        if replays {
+            scene.world.restart(2).await;
+        } else {
+            scene.world.start(2).await;
+            scene.world.install_snapshot(2);
+        }
+        wait(70).await;
+        assert_eq!(scene.world.node(2).health().missing_chapters, 0);
+        assert!(scene.table_bytes(0).await >= before, "history has left the disk");
+
+        scene.world.set_conduct(&[0, 1], Conduct::Answers);
+        wait(700).await;
+        scene.check_alone(0).await;
+        scene.lose_first_bucket().await;
+        scene.world.set_conduct(&[0, 1], Conduct::Unreachable);
+        assert_eq!(scene.refusals(2).await, 0);
+    }
 }

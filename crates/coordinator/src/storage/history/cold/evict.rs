@@ -6,27 +6,19 @@
 //! | a quarter | rows that are in no volume yet, and deleted rows that still take space |
 //! | a half | a compaction, which writes before it deletes, and an outage of the store |
 //!
-//! **No row goes unless another member has its page outside this node's bucket.** That member's bucket is
-//! another or none, so its copy stays outside whatever it evicts itself. A sole member has nobody to ask,
-//! and no other loss that it could survive.
+//! No row goes unless another member has it [outside](super::outside) this node's bucket.
 
-use std::{
-    collections::BTreeSet, mem, ops::Range, sync::atomic::Ordering::Relaxed, time::Duration,
-};
+use std::{collections::BTreeSet, mem, sync::atomic::Ordering::Relaxed};
 
 use coppice_protocol::codec::decode;
-use futures::StreamExt;
-use tokio::time::{Instant, timeout_at};
 
 use super::catalog::{Direction, Part};
 use super::{Cold, Fault, volume::Contents};
+use crate::storage::Storage;
 use crate::storage::history::{Key, page::Page, writer::Eviction};
-use crate::storage::{Storage, peers::Request};
 
 /// One write of this many deletions holds up the log's own writes for a few milliseconds.
 const ROWS_PER_STEP: usize = 2_000;
-/// How long the peers may take to name their buckets. Nothing is packed meanwhile.
-const PATIENCE: Duration = Duration::from_secs(2);
 
 impl Storage {
     /// Evicts every volume that is old enough. `evicted_bytes` counts them since the last compaction.
@@ -66,29 +58,10 @@ impl Storage {
         Ok(oldest.filter(|page| *page < newest.pages.end))
     }
 
-    /// Whether these `pages` would outlive this node's bucket. It notes if no member that answers has another.
-    pub(super) async fn outlive_bucket(&self, cold: &Cold, pages: Range<u64>) -> bool {
-        // A market that is out of date may name fewer members.
-        if self.peers.all().is_empty() {
-            cold.is_bucket_shared.store(false, Relaxed);
-            return self.has_caught_up();
-        }
-        let (request, give_up_at) = (Request::Bucket(pages), Instant::now() + PATIENCE);
-        let mut answers = self.peers.ask_all::<(Option<String>, bool)>(&request);
-        let (mut is_shared, mut has_copy) = (None, false);
-        while !has_copy && let Ok(Some(answer)) = timeout_at(give_up_at, answers.next()).await {
-            let Some((bucket, has_pages)) = answer else { continue };
-            let is_same = bucket.as_deref() == Some(cold.bucket());
-            (is_shared, has_copy) =
-                (Some(is_same && is_shared != Some(false)), has_pages && !is_same);
-        }
-        is_shared.inspect(|it| cold.is_bucket_shared.store(*it, Relaxed));
-        has_copy
-    }
-
     /// Evicts the volume with this `page`, and gives its length, unless it had to be mended or must stay.
     pub(super) async fn evict_volume(&self, cold: &Cold, page: u64) -> Result<Option<u64>, Fault> {
         let Some(volume) = cold.volume_at(page).await? else { return Ok(None) };
+        let _turn = cold.evicting.lock().await;
         if !self.outlive_bucket(cold, volume.pages.clone()).await {
             return Ok(None);
         }

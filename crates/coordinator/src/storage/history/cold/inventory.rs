@@ -41,6 +41,11 @@ impl Cold {
         !matches!(*self.inventory.lock(), Inventory::OutOfReach | Inventory::Taken)
     }
 
+    /// Whether this run has seen all that the catalog names, and could read it now.
+    pub(super) fn is_sound(&self) -> bool {
+        *self.inventory.lock() == Inventory::Taken && self.objects.outage().is_none()
+    }
+
     /// Makes an inventory due.
     pub(in crate::storage) fn doubt_inventory(&self) {
         *self.inventory.lock() = Inventory::Doubted;
@@ -109,10 +114,7 @@ impl Storage {
     /// Whether this node could now read these `pages` from its table, or from a store
     /// in which it has seen them. Another copy may go on the strength of that.
     pub(in crate::storage) async fn reaches(&self, pages: &Range<u64>) -> Result<bool, Stopped> {
-        let is_sound = |cold: &Cold| {
-            *cold.inventory.lock() == Inventory::Taken && cold.objects.outage().is_none()
-        };
-        let coverage = match self.cold.as_ref().is_some_and(is_sound) {
+        let coverage = match self.cold.as_ref().is_some_and(Cold::is_sound) {
             true => self.coverage().await?,
             false => self.history.coverage().await?,
         };

@@ -17,7 +17,7 @@
 //! 2. [`inventory`], after a start or a doubt: see that the store has all that the catalog names.
 //! 3. [`mend`]: replace an object that has failed its check.
 //! 4. [`pack`]: write a volume, from the table or from peers, and then a catalog that names it.
-//! 5. [`evict`]: read an old volume back, see that it has a copy outside the bucket, and delete its rows from the table.
+//! 5. [`evict`]: read an old volume back, see that it has a copy [`outside`] the bucket, and delete its rows from the table.
 //!
 //! An evicted range is a gap in the table's [coverage](super::Coverage). So whatever goes wrong with the store, a
 //! read asks the peers or fails, and never answers that there is nothing. The log waits for none of this.
@@ -31,6 +31,7 @@ mod inventory;
 mod mend;
 mod objects;
 mod omissions;
+mod outside;
 mod pack;
 mod reads;
 mod summary;
@@ -47,7 +48,7 @@ use std::{
 
 use bytes::Bytes;
 use coppice_market::Blob;
-use coppice_proof::Digest;
+use coppice_proof::{Address, Digest};
 use coppice_protocol::HistoryStoreStatus;
 use lru::LruCache;
 use parking_lot::Mutex;
@@ -97,6 +98,12 @@ pub(in crate::storage) enum Fault {
          has left would be lost with the bucket; give a member a bucket of another name, or none"
     )]
     SharedBucket,
+    #[error(
+        "a change of members waits, since old history would be left in this bucket alone; give a \
+         member that stays or joins a bucket of another name, or none, and see that it runs; if the \
+         leaver has died, cancel the change and agree to it again, with a new key for any newcomer"
+    )]
+    LastCopyLeaves,
     #[error("the local history cannot be compacted")]
     Compaction(String),
     #[error(transparent)]
@@ -122,6 +129,12 @@ pub(in crate::storage) struct Cold {
     is_adopted: AtomicBool,
     /// Whether every peer that last answered has this node's bucket.
     is_bucket_shared: AtomicBool,
+    /// The members that the change under way removes.
+    leavers: Mutex<BTreeSet<Address>>,
+    /// Whether that change waits, and none of its members is known to be outside this node's bucket.
+    holds_up_change: AtomicBool,
+    /// Held from a peer's word for a volume until its rows have gone.
+    evicting: tokio::sync::Mutex<()>,
     inventory: Mutex<Inventory>,
     /// When each object was first found unreadable, since all was last well.
     unreadable_since: Mutex<BTreeMap<String, Instant>>,
@@ -147,6 +160,9 @@ impl Cold {
             has_looked: AtomicBool::new(false),
             is_adopted: AtomicBool::new(false),
             is_bucket_shared: AtomicBool::new(false),
+            leavers: Mutex::default(),
+            holds_up_change: AtomicBool::new(false),
+            evicting: tokio::sync::Mutex::default(),
             inventory: Mutex::new(Inventory::Inherited(Instant::now())),
             unreadable_since: Mutex::default(),
             damaged: Mutex::default(),
@@ -160,7 +176,7 @@ impl Cold {
         }
     }
 
-    pub(in crate::storage) fn bucket(&self) -> &str {
+    fn bucket(&self) -> &str {
         &self.settings.bucket
     }
 
@@ -174,6 +190,8 @@ impl Storage {
     pub fn history_store(&self) -> Option<HistoryStoreStatus> {
         let cold = self.cold.as_ref()?;
         let trouble = cold.objects.outage().or_else(|| cold.trouble.lock().clone());
+        let trouble =
+            trouble.or(cold.holds_up_change.load(Relaxed).then_some(Fault::LastCopyLeaves));
         let trouble =
             trouble.or(cold.is_bucket_shared.load(Relaxed).then_some(Fault::SharedBucket));
         Some(HistoryStoreStatus {
