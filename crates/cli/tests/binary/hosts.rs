@@ -65,3 +65,16 @@ fn a_failed_read_is_the_machine_s_fault_and_a_missing_file_the_user_s() {
         user.run(&format!("rm {file}; mv kept {file}"));
     }
 }
+
+#[test]
+fn a_revocation_that_no_coordinator_has_heard_of_says_so() {
+    let mut network = Network::start(1);
+    let warns = |founder: &User| {
+        let revoked = founder.attempt(&format!("coppice worker revoke oak {}", flags(0)));
+        assert!(revoked.status.success(), "{revoked:?}");
+        String::from_utf8_lossy(&revoked.stderr).contains("may still serve")
+    };
+    eventually("the coordinator's word", || !warns(&network.founder));
+    assert_eq!(network.nodes[0].stop(Signal::SIGTERM), Some(0));
+    assert!(warns(&network.founder));
+}

@@ -6,13 +6,15 @@
 
 use std::collections::BTreeSet;
 use std::convert::Infallible;
-use std::fs::{self, File};
+use std::fs::{self, File, Permissions};
 use std::io::{self, ErrorKind, Write};
-use std::path::PathBuf;
+use std::os::unix::fs::{MetadataExt, PermissionsExt, fchown};
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use coppice_disk::sync_directory;
 use coppice_proof::MachineName;
+use tempfile::NamedTempFile;
 use tokio::task::spawn_blocking;
 use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
@@ -52,10 +54,14 @@ impl Revocations {
     /// Keeps the file and the other members in step for ever. The file may be from a backup, so it
     /// `is_current` only once they have been heard.
     pub(super) async fn share(self, node: &Node, is_current: CancellationToken) -> Infallible {
+        let mut has_failed = false;
         loop {
-            if let Err(error) = self.share_once(node, &is_current).await {
-                tracing::debug!(%error, "cannot share the revoked workers");
+            let shared = self.share_once(node, &is_current).await;
+            if let (Err(error), false) = (&shared, has_failed) {
+                let path = self.path.display();
+                tracing::error!(%error, %path, "cannot read or add to the list of revoked workers");
             }
+            has_failed = shared.is_err();
             sleep(if is_current.is_cancelled() { SHARING_INTERVAL } else { FIRST_INTERVAL }).await;
         }
     }
@@ -91,12 +97,28 @@ impl Revocations {
     }
 
     fn append(&self, lines: &str) -> io::Result<()> {
+        let folder = self.path.parent().expect("an absolute path to a file has a folder");
+        if !self.path.try_exists()? {
+            self.create_in(folder)?;
+        }
         let mut file = File::options().append(true).create(true).open(&self.path)?;
         // The last line may lack its end, if it was written by hand.
         let start = if file.metadata()?.len() > 0 { "\n" } else { "" };
         file.write_all(format!("{start}{lines}\n").as_bytes())?;
         file.sync_all()?;
-        self.path.parent().map_or(Ok(()), sync_directory)
+        sync_directory(folder)
+    }
+
+    /// The operator may be another user than the node, which must read the file and add to it.
+    fn create_in(&self, folder: &Path) -> io::Result<()> {
+        let (draft, owner) = (NamedTempFile::new_in(folder)?, fs::metadata(folder)?.uid());
+        draft.as_file().set_permissions(Permissions::from_mode(0o644))?;
+        // Only root may give a file away. The node can read it all the same.
+        _ = fchown(draft.as_file(), Some(owner), None);
+        match draft.persist_noclobber(&self.path) {
+            Err(failure) if failure.error.kind() != ErrorKind::AlreadyExists => Err(failure.error),
+            _ => Ok(()),
+        }
     }
 }
 
@@ -113,6 +135,8 @@ fn of_another_member(line: &str) -> Option<Revocation> {
 
 #[cfg(test)]
 mod tests {
+    use std::os::unix::fs::{MetadataExt, chown};
+
     use coppice_proof::{Address, Digest};
 
     #[test]
@@ -123,6 +147,17 @@ mod tests {
         let is_revoked = |name: &str| list.contains(name.parse().unwrap()).unwrap();
         assert_eq!(["oak ", " ash", " "].map(is_revoked), [true; 3]);
         assert_eq!(["oak", "ash"].map(is_revoked), [false; 2]);
+    }
+
+    #[test]
+    fn the_list_belongs_to_its_folder_s_owner_and_anybody_may_read_it() {
+        let folder = tempfile::tempdir().unwrap();
+        // Only root can play two users.
+        _ = chown(folder.path(), Some(54_321), None);
+        let list = super::Revocations { path: folder.path().join("list") };
+        list.add("oak".parse().unwrap()).unwrap();
+        let (file, folder) = (list.path.metadata().unwrap(), folder.path().metadata().unwrap());
+        assert_eq!((file.uid(), file.mode() & 0o777), (folder.uid(), 0o644));
     }
 
     #[test]

@@ -17,6 +17,8 @@ use crate::Node;
 
 /// How often the list of revoked workers is read for each link.
 const REVOCATION_INTERVAL: Duration = Duration::from_secs(1);
+/// A list that cannot be read may name any worker. So many failures in a row end a link, since one may be a blip.
+const FAILED_READS: u32 = 3;
 
 /// What a worker has come for.
 #[derive(Clone, Copy)]
@@ -49,7 +51,6 @@ impl WorkerDoor {
         };
         let is_current =
             timeout(REVOCATION_INTERVAL, self.is_list_current.cancelled()).await.is_ok();
-        // A list that cannot be read keeps newcomers out, but ends no link.
         let refusal = match self.is_revoked(name).await {
             Ok(false) if is_current => return true,
             Ok(false) => "the coordinator has yet to reach a majority of the members".into(),
@@ -70,14 +71,25 @@ impl WorkerDoor {
         let (Purpose::Link, Some(name)) = (purpose, caller.1) else {
             return self.peers.serve(self.node.workers().built_in.clone(), caller, stream).await;
         };
-        let revocation = async {
-            while !self.is_revoked(name).await.unwrap_or(false) {
-                sleep(REVOCATION_INTERVAL).await;
-            }
-        };
         tokio::select! {
             () = self.node.serve_worker(name, stream) => {}
-            () = revocation => tracing::warn!(worker = %name, "dropped a revoked worker"),
+            ended = self.until_revoked(name) => match ended {
+                Ok(()) => tracing::warn!(worker = %name, "dropped a revoked worker"),
+                Err(error) => tracing::error!(worker = %name, %error, "dropped a worker, since the list of revoked workers is unreadable"),
+            },
+        }
+    }
+
+    async fn until_revoked(&self, name: MachineName) -> io::Result<()> {
+        let mut failures = 0;
+        loop {
+            match self.is_revoked(name).await {
+                Ok(true) => return Ok(()),
+                Ok(false) => failures = 0,
+                Err(error) if failures + 1 == FAILED_READS => return Err(error),
+                Err(_) => failures += 1,
+            }
+            sleep(REVOCATION_INTERVAL).await;
         }
     }
 

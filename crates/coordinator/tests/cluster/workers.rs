@@ -277,6 +277,19 @@ async fn a_coordinator_that_cannot_save_a_peer_s_revocation_links_its_own_worker
     cluster.add_worker(0).await;
 }
 
+/// The name may have been added to it.
+#[tokio::test]
+async fn no_worker_is_served_while_the_list_of_revoked_workers_is_unreadable() {
+    let mut cluster = Cluster::start(1).await;
+    let worker = cluster.add_worker(0).await;
+    let list = Revocations::of(cluster.config(0)).unwrap();
+    fs::create_dir(&list.path).unwrap();
+    until_probe_says(&mut cluster, worker, "cannot read its revocations").await;
+    assert_eq!(cluster.worker_status(worker).await, None);
+    fs::remove_dir(&list.path).unwrap();
+    cluster.listed(worker).await;
+}
+
 #[tokio::test]
 async fn two_workers_share_neither_a_name_nor_a_directory() {
     let mut cluster = Cluster::start(1).await;

@@ -6,7 +6,7 @@ mod run;
 
 use crate::failure::Outcome;
 use crate::output::Output;
-use crate::runtime::block_on_threads;
+use crate::runtime::{block_on, block_on_threads};
 
 const EXAMPLES: &str = "\
 Examples:
@@ -29,7 +29,7 @@ impl Command {
         match self {
             Self::Init(arguments) => init::run(arguments, output),
             Self::Run(arguments) => block_on_threads(run::THREADS, run::run(arguments)),
-            Self::Revoke(arguments) => revoke::run(arguments, output),
+            Self::Revoke(arguments) => block_on(revoke::run(arguments, output)),
         }
     }
 }
