@@ -124,13 +124,14 @@ impl From<coppice_ethereum::Error> for Failure {
     fn from(error: coppice_ethereum::Error) -> Self {
         use coppice_ethereum::Error;
         let exit = match error {
-            Error::Unreachable(_) | Error::Node(_) => Exit::Unreachable,
+            Error::Unreachable(_) | Error::Node(_) | Error::InDoubt(_) => Exit::Unreachable,
             Error::WrongChain { .. } | Error::NoContract(_) | Error::WrongContract(_) => {
                 Exit::BadInput
             }
             Error::Reverted(_)
             | Error::Refused(_)
             | Error::NonceUsed(_)
+            | Error::Twin { .. }
             | Error::NoEther { .. } => Exit::Refused,
             Error::FalseSheet(..) => Exit::Failed,
         };
@@ -246,8 +247,11 @@ impl From<BackupError> for Failure {
             BackupError::Keystore(error) => error.into(),
             BackupError::Io { ref cause, .. } => Self::unreadable("bad_file", cause, &error),
             BackupError::Unsound { .. } => Self::bad_input("bad_backup", error),
-            BackupError::Misplaced { .. } => Self::bad_input("wrong_place", error),
-            BackupError::NoData(_) | BackupError::CatchingUp => {
+            BackupError::Misplaced { .. } | BackupError::Stream(_) => {
+                Self::bad_input("wrong_place", error)
+            }
+            BackupError::NoRoom(_) => Self::new(Exit::Failed, "bad_file", error),
+            BackupError::NoData(_) | BackupError::CatchingUp | BackupError::Incomplete(_) => {
                 Self::new(Exit::Failed, "not_whole", error)
             }
         }

@@ -6,7 +6,9 @@ use std::time::Duration;
 
 use coppice_chain_model::Chain;
 use coppice_client::Client;
-use coppice_market::{Amount, BatchRecord, Bridge, BridgeContract, Instruction, Order};
+use coppice_market::{
+    Amount, BalanceSheet, BatchRecord, Bridge, BridgeContract, Instruction, Order,
+};
 use coppice_proof::{Address, BatchId, Sequence, StandInSettings, Work};
 use coppice_protocol::{ApiError, FinalityQuery, GenesisFile, Key};
 use coppice_telemetry::Monitored;
@@ -15,6 +17,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use crate::daemon::Line;
 use crate::network::Manner::CutOff;
+use crate::recollection::outcome;
 use crate::stage::{Stage, first_batch, key, member, proof_for, transactions};
 
 const CONTRACT: BridgeContract = BridgeContract {
@@ -231,9 +234,18 @@ async fn five_that_are_restored_from_before_a_sheet_acknowledge_nothing_whatever
 }
 
 #[tokio::test(start_paused = true)]
+async fn five_whose_ethereum_nodes_lag_by_a_moment_acknowledge_nothing() {
+    let mut stage = restored_from_before_a_sheet().await;
+    let before = stage.chain().blocks.iter().rposition(|it| it.posted().number == 0);
+    stage.set_ethereum(&FIVE, Condition::StuckAt(before.unwrap()));
+    stage.roll_back_on(&FIVE).await;
+    stage.assert_barred(&FIVE, "from after its start").await;
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_minority_whose_ethereum_nodes_were_restored_too_acknowledges_nothing() {
     let mut stage = restored_from_before_a_sheet().await;
-    stage.set_ethereum(&[0, 1], Condition::StuckAt(1));
+    stage.set_ethereum(&[0, 1], Condition::ForkedAt(1));
     stage.roll_back_on(&FIVE).await;
     stage.assert_barred(&[2, 3, 4], "sheet 2").await;
     for node in [0, 1] {
@@ -263,6 +275,21 @@ async fn a_rollback_that_loses_no_posted_sheet_goes_on_and_credits_its_deposits_
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_rollback_excuses_the_leases_of_a_backup_whose_change_of_members_awaits_its_rotation() {
+    let mut stage = Stage::bridged(3).await;
+    stage.until_settled(stage.post_sheet().await).await;
+    let (_, leases) = stage.lease_leaves("prover").await;
+    stage.start(3).await;
+    stage.agree_by(&[0, 1], &[0, 1, 3]).await;
+    sleep(A_WHILE).await;
+    stage.roll_back_on(&[0, 1, 2, 3]).await;
+
+    assert_eq!(outcome(&stage, 0, &leases[0]).await, coppice_market::LeaseOutcome::Excused);
+    let known = stage.nodes[0].reads.local_membership();
+    assert_eq!(known.stage(), Some(coppice_market::Stage::Joint));
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_false_ethereum_node_stops_only_its_own_coordinator_and_only_while_it_lies() {
     let stage = Stage::bridged(3).await;
     stage.set_ethereum(&[2], Condition::Forging);
@@ -270,6 +297,72 @@ async fn a_false_ethereum_node_stops_only_its_own_coordinator_and_only_while_it_
     stage.cash_out_through(0).await.unwrap();
     stage.set_ethereum(&[2], Condition::Sound);
     stage.until_these_serve(&THREE).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn members_that_are_misled_in_turn_believe_nothing_however_each_turn_ends() {
+    use Condition::*;
+    let stage = Stage::bridged(3).await;
+    stage.until_settled(stage.post_sheet().await).await;
+    for lie in [Inventing(key(50).address()), Freezing, Misdating(u64::MAX)] {
+        for after in [Refusing, Hanging, Sound] {
+            for node in [0, 1, 0, 1, 2, 0] {
+                stage.set_ethereum(&[node], lie);
+                sleep(Duration::from_secs(4)).await;
+                stage.set_ethereum(&[node], after);
+            }
+            stage.set_ethereum(&THREE, Sound);
+            sleep(Duration::from_secs(3)).await;
+            let view = stage.nodes[0].reads.bridge().await.unwrap();
+            let believed = (view.deposit_count, view.is_frozen, view.pending);
+            assert_eq!(believed, (1, false, None), "{lie:?}, and then {after:?}");
+        }
+    }
+    stage.deposit(key(50).address()).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_member_that_is_cut_off_while_it_is_misled_adds_nothing_to_the_next() {
+    let stage = Stage::bridged(3).await;
+    stage.set_ethereum(&[2], Condition::Freezing);
+    sleep(Duration::from_secs(4)).await;
+    stage.all_behave(&[2], CutOff);
+    stage.set_ethereum(&[1], Condition::Freezing);
+    sleep(A_WHILE).await;
+    stage.cash_out_through(0).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_member_denies_a_sheet_in_place_of_its_own_though_its_signers_are_off() {
+    let stage = Stage::bridged(3).await;
+    let relay = stage.relay();
+    let signed = eventually("a sheet", async || relay.pending_sheet().await.unwrap()).await;
+    let (own, parts) = (signed.sheet, relay.sheet_parts(&signed.sheet).await.unwrap());
+    stage.all_behave(&[1, 2], CutOff);
+    let (other, all) = (BalanceSheet { entry_count: 77, ..own }, &signed.committee);
+    stage.chain().mine(0).post_signed(other, parts, all, all).unwrap();
+    sleep(A_WHILE).await;
+    let status = stage.nodes[0].status();
+    assert_eq!((status.denied_sheet, status.denied_number), (Some(other.short_hash()), Some(1)));
+    assert_eq!(status.sheets.last(), Some(&own));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_member_that_is_misled_and_then_cut_off_denies_no_true_sheet() {
+    let stage = Stage::bridged(3).await;
+    stage.until_settled(stage.post_sheet().await).await;
+    stage.set_ethereum(&[2], Condition::Forging);
+    stage.assert_barred(&[2], "Check its Ethereum node").await;
+    assert_eq!(stage.nodes[2].status().denied_sheet, None, "the forgery has a true sheet's hash");
+
+    stage.all_behave(&[2], CutOff);
+    for _ in 0..2 {
+        stage.chain().mine(Bridge::SHEET_INTERVAL);
+        stage.until_settled(stage.post_sheet().await).await;
+    }
+    stage.set_ethereum(&[2], Condition::Sound);
+    stage.assert_barred(&[2], "serves only once it has caught up").await;
+    assert_eq!(stage.nodes[2].status().denied_sheet, None);
 }
 
 #[tokio::test(start_paused = true)]

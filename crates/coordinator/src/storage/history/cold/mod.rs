@@ -31,6 +31,7 @@ mod inventory;
 mod mend;
 mod objects;
 mod omissions;
+mod outline;
 mod outside;
 mod pack;
 mod reads;
@@ -57,6 +58,7 @@ use tokio::{
     time::{Instant, sleep},
 };
 
+pub(super) use self::outline::Outline;
 use self::{catalog::Catalog, inventory::Inventory, objects::Objects};
 use crate::machine::disk::HistoryStore;
 use crate::storage::{Stopped, Storage, artifact::Artifact};
