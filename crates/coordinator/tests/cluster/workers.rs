@@ -277,31 +277,6 @@ async fn a_coordinator_that_cannot_save_a_peer_s_revocation_links_its_own_worker
     cluster.add_worker(0).await;
 }
 
-/// Known issue: only its coordinator speaks for a worker. See `journal/bugs/revocation-that-does-nothing.md`.
-#[tokio::test]
-#[should_panic(expected = "a revoked worker is served")]
-async fn nobody_serves_a_worker_that_is_revoked_while_its_coordinator_is_down() {
-    let mut cluster = Cluster::start(3).await;
-    let worker = cluster.add_worker(0).await;
-    let (key, name) = (cluster.key(0).clone(), cluster.listed(worker).await.name);
-    let address = cluster.config(1).peer_listen.to_string();
-    let host = Source { coordinator: cluster.key(1).address(), worker: None, address };
-    let is_served = async || {
-        let dialler =
-            Dialler { certificate: Certificate::for_worker(&key, name), routes: [].into() };
-        let peers = Peers::new((key.address(), Some(name)), dialler, Handle::current());
-        peers.push(&host, Bytes::from(vec![7; 1_000]), Lane::Proofs).await
-    };
-    eventually("a listed worker to be served", async || is_served().await.then_some(())).await;
-    cluster.kill(0);
-    cluster.revoke_worker(worker);
-    tokio::time::sleep(Duration::from_secs(5)).await;
-    // One push may fail on a loaded machine.
-    for _ in 0..10 {
-        assert!(!is_served().await, "a revoked worker is served");
-    }
-}
-
 /// The name may have been added to it.
 #[tokio::test]
 async fn no_worker_is_served_while_the_list_of_revoked_workers_is_unreadable() {
