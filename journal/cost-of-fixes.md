@@ -113,3 +113,6 @@ and 1,250, 819 and 746 against 1,310, 1,261 and 760 at 250 kB.
 | availability | A command whose sends stay refused ends with status 5, where it waited for ever. HTTP 429 and 5xx are reported after about 15 s | [tips](bugs/refusals-raise-the-tip.md), [rate limits](bugs/claim-under-a-rate-limit.md) |
 | time | Once a rollup has abandoned anything, `batch submit --sequence` and `batch abandon` read its history unless they have `--epoch`, and wait while no coordinator can | [repeats](bugs/repeat-after-an-abandon.md) |
 | requests, gas | The settler makes two more reads in each step. To withdraw a stale transaction costs a transfer's gas | [the operator's line](bugs/settler-takes-the-left-fork.md) |
+| availability | With a bridge, one member needs its Ethereum node to begin a rollback. A disk that crashed with its history ahead of its log begins none without a flag | [sheets](bugs/rollback-to-before-the-sheet.md), [cut logs](bugs/backup-with-a-cut-log.md) |
+| disk, availability | Nothing leaves for a shared bucket while the member outside it works off a backlog. If none that stays is outside, removing a dead member takes a minute | [evictions](bugs/evicted-on-pages-alone.md), [removals](bugs/last-member-outside-the-bucket.md) |
+| availability | A coordinator that cannot read its list of revoked workers for 3 s loses its workers until it can | [revocations](bugs/revocation-that-does-nothing.md) |

@@ -29,7 +29,7 @@ after its custody, which is two more round trips. What comes before it must be g
 | **The lease clock stands still in a doubt, and finality waits** | Chosen. Nothing falls due, so no rule needs to know |
 | The lease clock never makes up for a doubt | One member that leaps at each reading could then stop it. It makes up one step, as after any outage |
 
-A doubt begins with a reading that is over a second and one interval ahead of both the time and its signer's last. So a clock that stays wrong raises one only once.
+A doubt begins with a reading that is over a second and one interval ahead of both the time and its signer's last. A clock that [was ahead already](bugs/wrong-clock-stops-the-lease-clock.md) begins none, so one that stays wrong raises a doubt only once.
 It ends when the time has caught up, or a majority's fresh readings bear it out, or after ten rounds. No reading both ends one and begins the next: on a log whose
 rounds take seconds, every reading leaps, and nothing would ever be final.
 

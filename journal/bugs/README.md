@@ -6,6 +6,13 @@ The outside cases that they name were scripts for real processes. Commit `388aef
 
 ## Lost data, and damage that lasts
 
+- [A backup whose log was cut short by one bad bit was called whole](backup-with-a-cut-log.md)
+- [A rollback to too old a backup spoilt the right one](rollback-to-before-the-sheet.md)
+- [A backup to a slow disk lacked the data of accepted batches](backup-to-a-slow-disk.md)
+- [A rollback preferred a disk that lacked its history to whole backups](rollback-to-a-disk-with-gaps.md)
+- [A rollback named the members of an anchor that was behind its log](rollback-by-a-stale-anchor.md)
+- [History left the disks though the member outside the bucket had only its pages](evicted-on-pages-alone.md)
+- [The last member outside a shared bucket was removed without a word](last-member-outside-the-bucket.md)
 - [Restored files are not seen as copies, so the network forks with no `resume`](copied-files-not-seen.md)
 - [A backup under load had final batches without their proofs](backup-lacks-final-proofs.md)
 - [A backup of a repairing node claimed all that was acknowledged](backup-of-a-repairing-node.md)
@@ -83,6 +90,7 @@ The outside cases that they name were scripts for real processes. Commit `388aef
 
 ## Wrong answers
 
+- [`worker revoke` ended with 0, and the worker stayed in service](revocation-that-does-nothing.md)
 - [`coppice-evm settle` succeeds for a batch that was never settled](evm-settle-of-an-orphan.md)
 - [One crash of its backend ends the stream of `rollup serve`, as if for good](serve-quits-on-a-backend-crash.md)
 - [A backend that is broken for 30 s has a sound batch shown as failing](broken-backend-blames-the-program.md)
@@ -474,6 +482,7 @@ The outside cases that they name were scripts for real processes. Commit `388aef
 
 ## Late batches
 
+- [On a slow log, one clock that was ahead nearly stopped the lease clock](wrong-clock-stops-the-lease-clock.md)
 - [A fleet that is full of two proof systems' work keeps the least price](two-systems-hide-the-load.md)
 - [One rollup's proved backlog held up every other rollup's finality](backlog-holds-up-custody.md)
 - [A newcomer can wait for its first job without a bound](newcomer-waits-for-a-trial.md)
