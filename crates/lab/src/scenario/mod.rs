@@ -7,6 +7,7 @@ pub(crate) mod cut;
 mod fault;
 mod groups;
 mod network;
+mod pushes;
 mod room;
 mod validate;
 
@@ -18,6 +19,7 @@ use serde::{Deserialize, Serialize};
 pub use fault::{Fault, FaultKind, Offset, Role, Target};
 pub use groups::{Leaves, ProverGroup, RollupGroup};
 pub use network::{Network, Route, Site, Tcp};
+pub use pushes::PushCosts;
 
 /// Why a scenario cannot be run. A command that meets one exits with code 2.
 #[derive(Debug, thiserror::Error)]
@@ -76,6 +78,9 @@ pub struct Scenario {
     /// What lies between any two processes.
     #[serde(default)]
     pub network: Network,
+    /// What blobs wait for between workers, in the simulator. Without it they wait for nothing.
+    #[serde(default)]
+    pub pushes: Option<PushCosts>,
     /// Groups of like rollups.
     pub rollups: Vec<RollupGroup>,
     /// Groups of like provers.

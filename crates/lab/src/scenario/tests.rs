@@ -64,6 +64,7 @@ fn the_command_line_overrides_seed_and_duration() {
 fn every_complaint_names_its_key() {
     let fault = "[[faults]]\nat = '1s'\nduration = '1s'\n";
     let rollup = "[[rollups]]\nname = 'b'\nevery = '1s'\ntransactions = 1\nwindow = '1m'\nbacklog_limit = 1\n";
+    let pushes = "[pushes]\nper_megabyte = '1s'\nper_fetched_megabyte = '0s'\n";
     for (more, key) in [
         ("stal = 0.1".to_owned(), "`stal`"),
         ("join = 'soon'".to_owned(), "join"),
@@ -86,6 +87,9 @@ fn every_complaint_names_its_key() {
         ("[network]\nsites = ['a', 'b']".to_owned(), "a row and a column"),
         ("[network]\nsites = ['a']\nrtts = [['1s']]\nrtt = '1s'".to_owned(), "in place of `rtt`"),
         ("[network]\nsites = ['a', 'b']\nrtts = [['0s', '1s'], ['2s', '0s']]".to_owned(), "ways"),
+        (format!("{pushes}backlog = '1s'"), "`doubling_mbit`"),
+        (format!("{pushes}backlog = '1s'\ndoubling_mbit = 0"), "`pushes.doubling_mbit`"),
+        (format!("{pushes}backlog = '1h'\ndoubling_mbit = 1"), "`pushes.backlog`"),
         ("[expect]\nontime = 1".to_owned(), "`ontime`"),
         (format!("{fault}kind = 'kill'"), "`faults[0].target`"),
         (format!("{fault}kind = 'kill'\ntarget = 'boss'"), "`target`"),

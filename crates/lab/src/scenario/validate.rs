@@ -10,13 +10,16 @@ use coppice_proof::{Capabilities, Depth, Digest, MAX_WITNESS_BYTES, SystemName};
 use coppice_protocol::GenesisFile;
 
 use super::room::MOST_TRANSACTIONS;
-use super::{Fault, FaultKind, Network, ProverGroup, RollupGroup, Scenario, ScenarioError, Target};
+use super::{
+    Fault, FaultKind, Network, ProverGroup, PushCosts, RollupGroup, Scenario, ScenarioError, Target,
+};
 
 const SHARE: RangeInclusive<f64> = 0.0..=1.0;
 /// Speeds and weights stay within a range in which no proving time overflows.
 const FACTOR: RangeInclusive<f64> = 0.001..=1000.0;
 const LONGEST: Duration = Duration::from_hours(365 * 24);
 const LONGEST_WINDOW: Duration = Duration::from_hours(30 * 24);
+const LONGEST_PUSH_COST: Duration = Duration::from_secs(10);
 const MOST_WORKERS: f64 = 64.0;
 const MOST_SITES: usize = 16;
 const MOST_IN_A_GROUP: f64 = 1e6;
@@ -82,6 +85,7 @@ impl Scenario {
         work.within("witness_bytes", self.work.witness_bytes, 0.0..=MAX_WITNESS_BYTES.into())?;
 
         network(&Section::named("network"), &self.network)?;
+        self.pushes.iter().try_for_each(|it| pushes(&Section::named("pushes"), it))?;
 
         let mut names = BTreeSet::new();
         for (index, group) in self.rollups.iter().enumerate() {
@@ -168,6 +172,15 @@ fn network(section: &Section, network: &Network) -> Checked {
     let is_mirrored = |one: usize| (0..one).all(|other| rtts[one][other] == rtts[other][one]);
     section.require((0..sites.len()).all(is_mirrored), "rtts", "must be the same both ways")?;
     section.moment("rtts", network.longest_route().rtt)
+}
+
+fn pushes(section: &Section, costs: &PushCosts) -> Checked {
+    let PushCosts { per_megabyte, per_fetched_megabyte, doubling_mbit, backlog } = *costs;
+    let short = |key, it| section.require(it <= LONGEST_PUSH_COST, key, "must be at most 10s");
+    short("per_megabyte", per_megabyte)?;
+    short("per_fetched_megabyte", per_fetched_megabyte)?;
+    short("backlog", backlog)?;
+    section.within("doubling_mbit", doubling_mbit, 1.0..=1e6)
 }
 
 fn rollups(section: &Section, group: &RollupGroup, names: &mut BTreeSet<Digest>) -> Checked {

@@ -10,6 +10,7 @@ use rustc_hash::FxHashMap;
 
 use super::hosts::{Client, Line};
 use super::proofs::Proof;
+use super::pushes::Push;
 use super::requests::Notice;
 use super::{Happening, World};
 
@@ -35,7 +36,9 @@ impl World<'_> {
             // Its bytes are one of the copies that every member gets.
             if merger.is_none_or(|it| it.gateway != line.gateway) {
                 let other = merger.map_or(line.gateway, |it| it.gateway);
-                delay += self.copy_arrives([line.gateway, other], self.proof_bytes(lease.job));
+                let bytes = self.proof_bytes(lease.job);
+                delay += self.copy_arrives([line.gateway, other], bytes)
+                    + self.wait_at_one_member(Push::of_proof(bytes, true));
             }
             self.after(delay, Happening::Checked(lease, proof.children.map(Box::new)));
         }

@@ -380,7 +380,7 @@ impl World<'_> {
                 // before the news is confirmed, so the final proof comes a hop after the news.
                 let root = batch.job(self.rollups[rollup].tree(batch.sequence).root());
                 let proof = Blob { digest: Digest::ZERO, size: self.proof_bytes(root) };
-                self.delays.bytes_moved += proof.size;
+                self.note_moved(proof.size);
                 let assembly = if is_long(proof) { self.far_hops(1) } else { Duration::ZERO };
                 self.after(assembly, Happening::Collects(rollup, batch));
             }

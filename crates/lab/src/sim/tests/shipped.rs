@@ -26,10 +26,15 @@ fn restarted_processes_need_no_dead_member() {
     assert!(report.passed() && report.faults.iter().all(|it| it.longest_gap_s < 10.0), "{report}");
 }
 
+/// The target, if no blob waited between workers. `pushes.rs` has it with its waits.
+fn target_without_waits() -> Scenario {
+    Scenario { pushes: None, ..shipped("half-the-cost") }
+}
+
 /// The region is lost after 72 s, just as a block of each stream is sealed. Those alone may be late.
 #[test]
 fn the_target_keeps_its_spans_and_its_blocks_in_time_while_a_region_is_lost() {
-    let mut scenario = Scenario { duration: Duration::from_secs(180), ..shipped("half-the-cost") };
+    let mut scenario = Scenario { duration: Duration::from_secs(180), ..target_without_waits() };
     for fault in &mut scenario.faults {
         (fault.at, fault.duration) = (Duration::from_secs(72), Duration::from_secs(120));
     }
@@ -89,7 +94,7 @@ fn batches_are_final_close_to_their_quoted_time() {
 /// Lines are too thin for the largest rollup, and a third of the provers go. Without the price of a backlog, a batch stores 65 proofs.
 #[test]
 fn a_backlog_does_not_break_the_target_s_spans_up() {
-    let mut scenario = Scenario { duration: Duration::from_secs(150), ..shipped("half-the-cost") };
+    let mut scenario = Scenario { duration: Duration::from_secs(150), ..target_without_waits() };
     (scenario.network.mbit, scenario.network.tcp) =
         (Some(1_500), Some(crate::scenario::Tcp::Tuned));
     scenario.rollups.retain(|it| it.start < Duration::from_secs(150));
