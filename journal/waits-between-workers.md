@@ -21,6 +21,7 @@ Tight witnesses go in groups of 16 MB. A group has a draw for each worker of a m
 with two sites lost, 54 connections carry what 180 did, 9 workers what 15 did, and every member is needed. More proofs make deliveries slower, which makes spans smaller, which makes more proofs.
 
 Each push says whether its batch is tight, and `Push::lane` gives its lane. Today tight bytes share that of all proofs, as in the coordinator. A lane of their own would spare them the second row of the table, and not the others.
+Tried so on seeds 45 and 1, blocks took 12.4 and 11.8 s in the outage, and 9.6 and 9.5 s in calm. So by this model a lane alone is not enough.
 
 ## The fit
 
@@ -54,6 +55,8 @@ The figures were chosen on seeds 45, 1 and 2, and seeds 4 to 6 were played only 
 | Its root is proved | 7.2; 7.6 | 9.0; 8.8 to 9.0 | **13.2; 17.0 to 18.1** | 10.9; 10.0 to 11.3 |
 | It is final | 7.9; 8.3 | 9.9; 9.6 to 9.8 | 15.4; 18.4 to 19.9 | 12.0; 10.9 to 12.6 |
 | One delivery takes | 0.8; 0.8 | 0.8; 0.8 | 1.5; 1.5 to 1.7 | 1.0; 0.8 to 1.0 |
+
+All 40 minutes, on seed 45, now miss the scenario's `[expect]`. Of all batches 94.3% are on time, of the blocks 10 to 13%, and of `giant`'s 29%, which is also refused 97 times. No promise breaks.
 
 ## Where it is wrong
 
