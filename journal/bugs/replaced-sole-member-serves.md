@@ -20,3 +20,4 @@ One whose genesis file sets `old_disks` below its size does not wait either.
 It is one of [the restores of a majority](../what-cannot-be-prevented.md).
 
 **Tests.** `members_that_were_replaced_serve_nothing_when_their_volumes_are_rolled_back`. The test that every network starts by itself within the hour now restarts only the processes of a small one.
+`a_sole_member_needs_its_operator_after_a_reboot_and_for_a_copy_of_its_data` used to expect the opposite of a reboot.

@@ -73,24 +73,28 @@ fn a_client_that_saw_the_change_stops_the_founder_and_accepts_a_rollback_only_wh
 }
 
 #[test]
-fn a_sole_member_needs_no_operator_after_a_reboot_but_does_for_a_copy_of_its_data() {
+fn a_sole_member_needs_its_operator_after_a_reboot_and_for_a_copy_of_its_data() {
     let mut network = Network::start(1);
     let node = format!("coppice node {} --watermark false", flags(0));
     network.nodes[0].stop(Signal::SIGKILL);
     network.founder.run("cp -r data-0 backup && rm data-0.anchor.seal");
+    let resume_once = |network: &Network, why: &str| {
+        eventually("the status says why it waits", || {
+            let said = network.founder.attempt("coppice status --timeout 2s").stdout;
+            String::from_utf8_lossy(&said).contains(why)
+        });
+        network.founder.run(&format!("coppice coordinator resume {}", flags(0)));
+    };
     network.nodes[0] = network.founder.start(&node);
-    network
-        .founder
-        .run("coppice status --wait && until test -s data-0.anchor.seal; do sleep 0.1; done");
+    resume_once(&network, "it has rebooted");
+    network.founder.run(
+        "coppice status --wait && until test $(wc -l < data-0.anchor.seal) = 3; do sleep 0.1; done",
+    );
 
     network.nodes[0].stop(Signal::SIGTERM);
     network.founder.run("rm -r data-0 && mv backup data-0");
     network.nodes[0] = network.founder.start(&node);
-    eventually("the status says why it waits", || {
-        let said = network.founder.attempt("coppice status --timeout 2s").stdout;
-        String::from_utf8_lossy(&said).contains("its files are copies")
-    });
-    network.founder.run(&format!("coppice coordinator resume {}", flags(0)));
+    resume_once(&network, "its files are copies");
     network.founder.run("coppice status --wait");
 }
 
