@@ -13,8 +13,8 @@ use coppice_market::{Bridge, Market, PostedSheet, VERSION};
 use coppice_protocol::{Anchor, GenesisFile};
 use serde::{Deserialize, Serialize};
 
-use super::blocking;
 use super::error::BackupError;
+use super::{blocking, owner};
 use crate::layout::LAYOUT;
 use crate::log::{Replay, decode_snapshot, layout_of};
 use crate::replica::Snapshot;
@@ -58,7 +58,10 @@ pub struct Sheet {
 impl Inspection {
     /// Checks the data of a node that is stopped.
     pub async fn of_node(config: &Config) -> Result<Self, BackupError> {
-        Self::of(&config.data_dir, &config.genesis, config.history_store.is_some()).await
+        let data_dir = &config.data_dir;
+        let inspection = Self::of(data_dir, &config.genesis, config.history_store.is_some()).await;
+        owner::give_back(data_dir).map_err(BackupError::at(data_dir))?;
+        inspection
     }
 
     /// Checks a `data_dir` on which no node runs. Like a start, this cuts off what a crash has torn.

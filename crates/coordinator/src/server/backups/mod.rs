@@ -6,6 +6,7 @@
 mod error;
 mod file;
 mod inspection;
+mod owner;
 mod pinned;
 mod restore;
 mod take;
