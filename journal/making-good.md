@@ -65,7 +65,7 @@ On seed 1 no attack by provers earned more than honest work, and none made a bat
 
 A slash comes five minutes later. So long the bond is locked, the batch stays in the market's memory, and a leaf's data stays on the disks. An abandoned batch keeps its escrow for as long, and an amendment waits for it.
 Provers do unpaid work to save bonds. In `late/gpus-and-cpus-thrifty.toml`, whose machines come and go within one leaf, extra work rises from 26% to 33% over 21 seeds.
-That scenario bounds the scheduler's waste, so it now sets the rule to zero, and keeps its limit.
+For release 0.4.0 that scenario set the rule to zero. It has the shipped rule again, with which the same seeds now have 19 to 26%.
 A network that an earlier release founded can lower the rule only by an amendment.
 
 ## What is left, and why

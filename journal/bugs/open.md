@@ -49,7 +49,7 @@ These have no test:
 - [`half-the-cost.toml`](../the-target-on-separate-machines.md) meets its target in the simulator, but misses it on separate machines. Workers get bytes in turn, so one slow worker holds up all uploads and offers. This has no test.
 - A gang of servers that drops the notices of crowns, or forges on them, earns less, but can keep over half of its offers for minutes.
 - Once in about 5,000 runs of the market's fuzzer, two merges of absurd work waited beside an idle machine, under the policy `duplicate`. This is untraced, and has no test.
-- A fast server earns about 6% more by [posing as small machines](../../docs/economics.md#attacks-by-servers). On about half of other seeds than its own, `servers.toml` exceeds its limit of 6% extra work, by up to 0.4%. Neither has a test that shows it.
+- A fast server earns about 6% more by [posing as small machines](../../docs/economics.md#attacks-by-servers). On about half of other seeds than its own, `servers.toml` exceeds its limit of 6% extra work, by up to 0.4%. `posing_as_small_provers_does_not_pay` and `servers_meet_their_expectations_on_every_seed` are expected to fail.
 - Servers on [standby](../../docs/scheduler.md#3-which-rollup-goes-first) idle while a rollup above its share is late. That happens in `drills/quarter-target.toml` on [seeds whose outage takes over 40% of the slots](../whole-servers.md#the-quarters-hard-seeds-and-lending-standby), its own among them. This has no test.
 - A flood that fills the coordinators' CPU [slowed small rollups](../overload-on-real-processes.md) by 10 to 20 times. Rollups now take turns at offers, but that has not been measured on real processes.
 - [Thin lines](../full-lines.md#what-is-missed) carry a half to three quarters of what they could, and a flood on them slows small rollups by up to 8 times.
@@ -60,7 +60,10 @@ These have no test:
 - Such stalls make the seeds 610020 and 610067 of `--conditions` late. Seed 610071 is late too, untraced and with no test.
 - A newcomer's [wait for its first job](newcomer-waits-for-a-trial.md) has no bound while better machines are idle: about an hour with batches of one leaf, and for ever if every window is too short.
 - While commits take seconds, a late mark reaches streams that much later. No read shows the batch as on time meanwhile.
-- With windows of 10 s, the strategy `trial-farming` [may earn more](../whole-servers.md#standby-in-a-small-fleet) than honest work. Its test passes, but by an unknown margin.
+- With windows of 10 s, the strategy `trial-farming` [may earn more](../whole-servers.md#standby-in-a-small-fleet) than honest work. Over 64 seeds it gains 2.9%, with a standard error of 3.3%. `farming_trials_does_not_pay_in_short_windows` is expected to fail.
+- Beside machines of one slot, a busy fleet of servers makes 45 offers for 100 jobs, where the limit is 30. `a_busy_fleet_keeps_its_spans_beside_small_machines` is expected to fail.
+- Where a rollup is alone, [jobs that are far harder than declared](hard-jobs-were-raced-many-times.md) cause about 370% extra work on four seeds of twelve, where the limit is 300%. Their test is expected to fail.
+- After half of the fleet leaves, [the price](../price.md) takes 35 minutes to bring the load under 75%, where the aim is 30. Its test is expected to fail.
 - A very long job needs an extra long lease (*overtime*). Where a rollup's share of a busy fleet is only a few slots, stallers can hold them all. A job that needs over 16 times its declared work is then late.
 - In a network's first batch, a stall costs about 3.5 job times at eight leaves, and not 1.25, if four or more provers hold all the leaves and all of them stall.
 - Endless jobs that came while the fleet was idle keep about half of it until their leases end, or three quarters under several names.

@@ -151,19 +151,33 @@ fn whichever_span_is_lost_its_batch_is_in_time() {
     }
 }
 
-#[test]
-fn small_machines_get_their_part_of_a_busy_fleet_s_leaves() {
+/// It has proved 40 batches of 255 jobs.
+fn busy_mixed_fleet() -> World {
     let mut world = World::new(&[(14, 8), (16, 1)]);
     for _ in 0..40 {
         world.submit("tern", 128, AMPLE);
         world.wait(Span(5_000));
     }
     world.finish();
+    world
+}
+
+#[test]
+fn small_machines_get_their_part_of_a_busy_fleet_s_leaves() {
+    let world = busy_mixed_fleet();
     let first = world.offers.iter().filter(|it| it.purpose == Purpose::Prove);
     let small = first.filter(|it| world.slots_of(it.machine) == 1 && it.job.position.is_leaf());
     let (small, all) = (small.count(), world.offers.len());
     assert!(small >= 40 * 128 / 8 * 7 / 10, "{small}");
     assert!(all <= 40 * 255 / 2, "{all}");
+}
+
+// Known issue: beside small machines, a busy fleet makes 45 offers for 100 jobs.
+#[test]
+#[should_panic(expected = "spans are too small")]
+fn a_busy_fleet_keeps_its_spans_beside_small_machines() {
+    let offers = busy_mixed_fleet().offers.len();
+    assert!(offers <= 40 * 255 * 3 / 10, "spans are too small: {offers} offers");
 }
 
 #[test]

@@ -55,14 +55,6 @@ fn a_job_at_risk_goes_back_to_a_fast_machine_that_has_failed_it() {
     is_on_time(&Scenario { seed: 1, ..late("gpus_and_cpus_one_owner") });
 }
 
-/// The scenario bounds the scheduler's extra work, and so leaves out the proofs that only save bonds.
-#[test]
-fn a_thrifty_rollup_is_on_time_while_its_provers_make_good() {
-    let mut scenario = late("gpus_and_cpus_thrifty");
-    (scenario.make_good, scenario.expect.extra_work) = (None, None);
-    is_on_time(&scenario);
-}
-
 macro_rules! are_on_time_on_many_seeds {
     ($($test:ident),* $(,)?) => {$(
         #[test]

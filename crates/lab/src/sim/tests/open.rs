@@ -1,6 +1,9 @@
 //! Small scenarios that show the scheduler's open bugs.
 
+use rayon::prelude::*;
+
 use super::*;
+use crate::scenario::tests::shipped;
 
 fn report_of(text: &str) -> Report {
     let report = simulate(&Scenario::parse(text, Overrides::default()).unwrap(), &Rules::default());
@@ -56,4 +59,17 @@ fn short_jobs_on_long_lossy_links_are_in_time() {
         ]
         provers = [{ name = 'fleet', count = 244, speed = [0.9, 1.1], slots = 2, stake = 40, stall = 0.015, drag = 0.015 }]";
     assert_eq!(report_of(text).service.late, 0, "batches are late");
+}
+
+// Known issue: about half of the seeds exceed the scenario's 6%, though its own does not.
+#[test]
+#[should_panic(expected = "too much extra work")]
+fn servers_meet_their_expectations_on_every_seed() {
+    let play = |seed| simulate(&Scenario { seed, ..shipped("servers") }, &Rules::default());
+    let reports: Vec<_> = (1..=8).into_par_iter().map(play).collect();
+    for report in &reports {
+        assert!(report.violations.is_empty() && report.extra_work < 0.065, "{report}");
+        assert!(report.unmet.iter().all(|it| it.key == "extra_work"), "{report}");
+    }
+    assert!(reports.iter().all(Report::passed), "too much extra work");
 }

@@ -106,9 +106,10 @@ fn under_a_ceiling_of_one_no_flood_moves_the_price() {
 }
 
 /// Half leaves at minute 30. As many again as there were wait outside, with floors from 1.05 to 1.5.
-/// The aim was under 75% within 30 minutes, and is just missed: see `journal/price.md`.
+// Known issue: after 30 minutes the load is 75.5%. See `journal/price.md`.
 #[test]
-fn once_half_the_fleet_has_gone_the_price_brings_the_load_from_120_percent_to_under_76() {
+#[should_panic(expected = "the price is too slow")]
+fn once_half_the_fleet_has_gone_the_price_brings_the_load_from_120_percent_to_under_75() {
     let floors = || (1..=10).map(|step| 1_000 + 50 * step);
     let outside = floors().map(|it| group(&format!("from-{it}"), 12, &format!("min_price = {it}")));
     let fleet = [group("staying", 62, ""), group("leaving", 61, "leave = '30m'")];
@@ -119,6 +120,7 @@ fn once_half_the_fleet_has_gone_the_price_brings_the_load_from_120_percent_to_un
     let load = BATCH_WORK / 6.0 / willing as f64;
     assert!(load < 0.76, "the load is {load}, at a price of {price}");
     assert_eq!(outcome.harm(), 0, "{}", outcome.report);
+    assert!(load < 0.75, "the price is too slow: the load is {load}");
 }
 
 #[test]
