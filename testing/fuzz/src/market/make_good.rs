@@ -135,27 +135,39 @@ pub(super) struct Boots {
     /// The end of its latest gap: a restart after which it reported a loss of its journal.
     pub(super) gap_end: Option<LeaseTime>,
     frontier: LeaseTime,
+    /// Its latest restart has no gap yet.
+    is_unreported: bool,
     /// Each gap, from the frontier before it.
-    pub(super) gaps: Vec<RangeInclusive<LeaseTime>>,
+    gaps: Vec<(RangeInclusive<LeaseTime>, JournalLoss)>,
 }
 
 impl Boots {
+    /// The market may join a member's oldest gaps only if it has more than these.
+    const MOST_GAPS: usize = 64;
+
     pub(super) fn note(&mut self, reading: &Reading, now: LeaseTime) {
         if self.latest.replace(reading.boot).is_some_and(|last| last != reading.boot) {
-            self.restarted_at = Some(now);
+            (self.restarted_at, self.is_unreported) = (Some(now), true);
         }
-        if reading.workload.journal_loss.is_some() {
+        if let Some(loss) = reading.workload.journal_loss {
             self.gap_end = self.restarted_at;
-            self.gaps.extend(self.gap_end.map(|end| self.frontier..=end));
+            if std::mem::take(&mut self.is_unreported) {
+                self.gaps.extend(self.gap_end.map(|end| (self.frontier..=end, loss)));
+            }
+        }
+        if self.gaps.len() > Self::MOST_GAPS {
+            let ((oldest, loss), next) = (self.gaps.remove(0), &mut self.gaps[0]);
+            *next = (*oldest.start().min(next.0.start())..=*next.0.end(), loss.max(next.1));
         }
         self.frontier = reading.workload.cleared_until.min(now);
     }
 
-    /// Whether it had a gap at this `time` that ended `since` then. The market joins all but the last three.
-    pub(super) fn had_a_gap(&self, time: LeaseTime, since: LeaseTime) -> bool {
-        let (joined, last) = self.gaps.split_at(self.gaps.len().saturating_sub(3));
-        let start = joined.iter().map(|it| *it.start()).min();
-        let joined = start.zip(joined.last()).map(|(start, newest)| start..=*newest.end());
-        joined.iter().chain(last).any(|gap| gap.contains(&time) && since <= *gap.end())
+    /// The gaps in which it lost data for certain, of those that overlap this `term`.
+    pub(super) fn losses(
+        &self,
+        term: RangeInclusive<LeaseTime>,
+    ) -> impl Iterator<Item = &RangeInclusive<LeaseTime>> {
+        let certain = self.gaps.iter().filter(|it| it.1 == JournalLoss::Certain).map(|it| &it.0);
+        certain.filter(move |gap| gap.start() <= term.end() && term.start() <= gap.end())
     }
 }

@@ -242,15 +242,18 @@ impl Stories {
         self.claimed_at.get(&lease).is_some_and(|&claimed_at| Some(claimed_at) <= gap_end)
     }
 
-    /// Whether a majority of some set of members had gaps at one time since its claim, so that none could speak for one.
+    /// Whether a majority of some set of members lost data at one time before its last moment, so that none could speak for one.
     fn may_be_forgotten(&self, lease: LeaseId, market: &Market) -> bool {
         let Some(&claimed_at) = self.claimed_at.get(&lease) else { return false };
-        let had_a_gap =
-            |member, time| self.boots.get(&member).is_some_and(|it| it.had_a_gap(time, claimed_at));
-        let starts = || self.boots.values().flat_map(|it| &it.gaps).map(|gap| *gap.start());
+        let Some(last_moment) = self.times.last_moment(lease) else { return false };
+        let losses = |member| {
+            self.boots.get(&member).into_iter().flat_map(|it| it.losses(claimed_at..=last_moment))
+        };
+        let has_lost = |member, time| losses(member).any(|gap| gap.contains(&time));
+        let starts = || self.boots.keys().flat_map(|it| losses(*it)).map(|gap| *gap.start());
         let mut sets =
             market.membership().agreements().map(|it| Quorum::of([it.proposal.addresses()]));
-        sets.any(|set| starts().any(|time| set.is_met(|member| had_a_gap(member, time))))
+        sets.any(|set| starts().any(|time| set.is_met(|member| has_lost(member, time))))
     }
 
     /// Whether some request of this `kind` has a receipt, and no majority denies it.
