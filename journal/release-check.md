@@ -73,7 +73,7 @@ The extra time for a claim that states none looked like a branch for daemons of 
 
 ## A thousand seeds of the bridge
 
-1,020 seeds from 300600000, on the release's code. **Six failed, and none has been traced.** No seed found the bridge unable to pay what it owes.
+1,020 seeds from 300600000, on the release's code. **Six failed,** all by [faults of the simulation](bugs/six-seeds-and-their-checks.md). No seed found the bridge unable to pay what it owes.
 
 | seeds | broke | |
 |---|---|---|

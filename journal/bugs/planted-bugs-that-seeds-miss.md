@@ -12,7 +12,7 @@
 
 | planted bug | instrument | CPU without a catch | caught in that run by |
 |---|---|---|---|
-| `staller-is-forgotten` | seeds from 0 | 24 minutes | the fuzzer and a story. These seeds do not check stakes, so it should probably name those from 60000000, [which catch it](jam-between-glances.md) |
+| `staller-is-forgotten` | seeds from 0 | 24 minutes | the fuzzer and a story. These seeds do not check stakes, so it now names those from 60000000, [which catch it](jam-between-glances.md) |
 | `artifact-only-in-store` | seeds from 130000000 | 10 minutes | a story |
 | `lacks-the-latest-sheet` | seeds from 300000000 | 7 minutes | a story |
 | `later-era-ignored` | seeds from 30000000 | 6 minutes | **nothing**, since it names no other |

@@ -44,6 +44,8 @@ pub(crate) struct World {
     has_changed_members: Cell<bool>,
     /// Set from a loss of every disk until the members have recovered. No more data may be lost meanwhile.
     pub(crate) is_rolling_back: Cell<bool>,
+    /// The last signed rollback's serial, and the member whose log it names. No other log need reach as far.
+    rollback_source: Cell<Option<(u64, Address)>>,
     now: Cell<Duration>,
 }
 
@@ -64,6 +66,7 @@ impl World {
             cures: RefCell::default(),
             has_changed_members: Cell::default(),
             is_rolling_back: Cell::default(),
+            rollback_source: Cell::default(),
             plot,
             network,
             now: Cell::default(),
@@ -133,11 +136,15 @@ impl World {
     }
 
     /// Whether `number` may lose its data: those that have done so must stay a minority, or the
-    /// design promises nothing.
+    /// design promises nothing. Nor does it if a rollback's backup is destroyed before that is in force.
     pub(crate) fn can_spare(&self, number: usize) -> bool {
         let others = self.hosts().filter(|host| host.number != number && host.is_reliable());
         let others: Vec<_> = others.map(|host| self.plot.address(host.number)).collect();
-        self.quorum().is_met(|member| others.contains(&member))
+        let holds_the_backup = self.rollback_source.get().is_some_and(|(serial, holder)| {
+            holder == self.plot.address(number)
+                && self.membership.borrow().1.present().serial < serial
+        });
+        self.quorum().is_met(|member| others.contains(&member)) && !holds_the_backup
     }
 
     /// Whether `old_disks` allows `number` to have an old or empty disk as well.
@@ -282,6 +289,7 @@ impl World {
         let machines = Vec::from_iter(self.hosts().map(|host| host.signatory()));
         let Some(rollback) = sign_rollback(&self.plot.genesis, &machines, 0) else { return false };
         self.hosts().for_each(|mut host| host.install(rollback.clone(), self.now()));
+        self.rollback_source.set(Some((rollback.serial(), rollback.backup().holder)));
         self.has_changed_members.set(true);
         self.members.borrow_mut().push(members);
         let (plot, network) = (self.plot.clone(), self.network.clone());

@@ -14,6 +14,7 @@ mod gate;
 mod history_copies;
 mod last_call;
 mod liveness;
+mod losses;
 mod own_copies;
 mod recovery;
 mod redundancy;

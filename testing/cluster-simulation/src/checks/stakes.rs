@@ -13,6 +13,7 @@ use coppice_market::{LeaseId, LeaseTime, Market, OpenLease, OpenPhase, Pot, Reas
 use coppice_proof::BatchId;
 
 use super::liveness::sound_majorities;
+use super::losses::Losses;
 use super::redundancy::has_copy;
 use crate::log_watch;
 use crate::network::{Place, SITES};
@@ -47,6 +48,9 @@ pub(crate) struct Stakes {
     lacks: BTreeMap<BatchId, BTreeSet<Duration>>,
     /// When some node was a censor.
     censored: BTreeSet<Duration>,
+    /// When that node also led.
+    led_by_a_censor: BTreeSet<Duration>,
+    losses: Losses,
     /// Those that the market may still hold leases for.
     batches: BTreeSet<BatchId>,
     /// The last lease time at which each batch was known not to be abandoned, for those that were.
@@ -73,6 +77,8 @@ struct Lease {
     /// The market says that its job's inputs were missing while it was open. That excuses its expiry
     /// only if the disks and links bear it out.
     lacked_inputs: bool,
+    /// The end of its time to make good.
+    cut_off: LeaseTime,
     /// How far past its time to make good, and any grace, it was still open, by the lease clock.
     outlived: Duration,
 }
@@ -96,9 +102,12 @@ impl Stakes {
         if !world.plot.checks_stakes() {
             return;
         }
-        // A jam may show in the readings for less than a glance.
+        // A jam or a loss may show in the readings for less than a glance.
         for node in world.hosts().filter_map(|host| host.node()) {
-            node.inspect(|market, _| self.note_jam(market));
+            node.inspect(|market, _| {
+                self.note_jam(market);
+                self.losses.note_readings(market, now);
+            });
         }
         if now < self.next_glance {
             return;
@@ -125,6 +134,10 @@ impl Stakes {
             self.troubled.insert(now);
         }
         self.censored.extend(censor.map(|_| now));
+        if censor.is_some() && censor == world.leader().map(Place::Node) {
+            self.led_by_a_censor.insert(now);
+        }
+        self.losses.note_disks(world);
         let nodes: Vec<_> = world.hosts().filter_map(|host| host.node()).collect();
         if let Some(node) = nodes.iter().max_by_key(|node| node.inspect(|_, applied| applied)) {
             node.inspect(|market, _| {
@@ -195,8 +208,10 @@ impl Stakes {
                     lapsed_at: None,
                     is_binding: false,
                     lacked_inputs: false,
+                    cut_off,
                     outlived,
                 });
+                lease.cut_off = cut_off;
                 (lease.last, lease.open.end, lease.outlived) = (last, now, outlived);
                 lease.is_binding |= matches!(last.phase, OpenPhase::Overdue | OpenPhase::Expired);
                 if matches!(last.phase, OpenPhase::Expired | OpenPhase::GivenBack) {
@@ -276,8 +291,11 @@ impl Stakes {
             if done.valid_proof.is_some() || done.give_back.is_some() {
                 continue;
             }
+            // A leader that censors arrivals delays every slash for as long as it leads.
+            let censored = self.led_by_a_censor.range(end.saturating_sub(lease.outlived)..=*end);
+            let censored: Duration = censored.map(|_| GLANCE).sum();
             ensure!(
-                lease.outlived <= limit || !self.was_calm(*start..*end),
+                lease.outlived <= limit + censored || !self.was_calm(*start..*end),
                 "{id}, which was claimed at {start:?}, was still open {:?} after its time to make good",
                 lease.outlived
             );
@@ -304,12 +322,20 @@ impl Stakes {
                     .is_some_and(|it| it.range(period).next().is_some());
             if lease.is_binding && is_excused && !done.is_slashed {
                 log_watch::count("stakes: a lease was excused for missing inputs".into());
+            } else if lease.is_binding && self.may_be_forgotten(lease) && !done.is_slashed {
+                log_watch::count("stakes: a lease was excused for a majority's losses".into());
             } else if lease.is_binding && has_ended && !is_void {
                 ensure!(done.is_slashed, "{id}, which was claimed at {start:?}, cost no stake");
                 log_watch::count("stakes: a forger or a staller was slashed".into());
             }
         }
         Ok(())
+    }
+
+    fn may_be_forgotten(&self, lease: &Lease) -> bool {
+        lease.last.term.is_some_and(|term| {
+            self.losses.has_majority_forgotten(term.claimed_at..=lease.cut_off, lease.open.start)
+        })
     }
 
     fn was_calm(&self, period: Range<Duration>) -> bool {
@@ -331,6 +357,7 @@ fn deeds_in(
 ) -> BTreeMap<LeaseId, Deeds> {
     let (mut deeds, mut began) = (BTreeMap::<_, Deeds>::new(), BTreeMap::new());
     let (mut sent_ahead, mut worked_ahead) = (BTreeMap::new(), BTreeMap::new());
+    let mut proved_ahead = BTreeMap::new();
     let mut holders = BTreeMap::from_iter(leases.iter().map(|(id, it)| (*id, it.last.prover)));
     for &Observation { at, ref fact } in history {
         match *fact {
@@ -350,6 +377,7 @@ fn deeds_in(
             }
             Fact::Lease { prover, lease, step: Step::DeliveringAhead { valid }, .. } => {
                 sent_ahead.insert((lease, prover), (at, valid));
+                proved_ahead.extend(valid.then_some(((lease, prover), at)));
             }
             Fact::Lease { prover, lease, step, .. } => {
                 let (done, began) =
@@ -358,7 +386,7 @@ fn deeds_in(
                     Step::Worked { .. } => (done.worked_for, done.worked_until) = (at - *began, at),
                     Step::Delivering { valid: true } => _ = done.valid_proof.get_or_insert(at),
                     Step::Delivering { valid: false } => _ = done.forgery.get_or_insert(at),
-                    // Any proof that was sent on a notice has been refused or lost.
+                    // Its prover takes any proof that it sent on a notice for refused or lost.
                     Step::Claiming => _ = sent_ahead.remove(&(lease, prover)),
                     Step::GivingBack => _ = done.give_back.get_or_insert(at),
                     _ => {}
@@ -380,6 +408,14 @@ fn deeds_in(
         if leases.get(&id).is_some_and(|lease| lease.last.prover == prover) {
             let done = deeds.entry(id).or_default();
             (if is_valid { &mut done.valid_proof } else { &mut done.forgery }).get_or_insert(at);
+        }
+    }
+    // A proof that its prover took for lost may still arrive, and win.
+    for ((id, prover), at) in proved_ahead {
+        if holders.get(&id) == Some(&prover)
+            && let Some(done) = deeds.get_mut(&id).filter(|it| it.is_won)
+        {
+            done.valid_proof.get_or_insert(at);
         }
     }
     deeds

@@ -120,7 +120,7 @@ pub(crate) struct Host {
     pub(crate) may_get_word: bool,
     pub(crate) has_had_wrong_clock: bool,
     /// A write may have failed with no warning since it last started.
-    has_had_full_disk: bool,
+    pub(crate) has_had_full_disk: bool,
     /// A read or a sync may have failed since it last started.
     pub(crate) has_had_failing_disk: bool,
     /// It is on neither of the disks.
