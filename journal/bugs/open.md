@@ -60,7 +60,7 @@ These have no test:
 - Such stalls make the seeds 610020 and 610067 of `--conditions` late. Seed 610071 is late too, untraced and with no test.
 - A newcomer's [wait for its first job](newcomer-waits-for-a-trial.md) has no bound while better machines are idle: about an hour with batches of one leaf, and for ever if every window is too short.
 - While commits take seconds, a late mark reaches streams that much later. No read shows the batch as on time meanwhile.
-- With windows of 10 s, the strategy `trial-farming` [may earn more](../whole-servers.md#standby-in-a-small-fleet) than honest work. Over 64 seeds it gains 2.9%, with a standard error of 3.3%. `farming_trials_does_not_pay_in_short_windows` is expected to fail.
+- With windows of 10 s, the strategy `trial-farming` [may earn more](../whole-servers.md#standby-in-a-small-fleet) than honest work. It gained 2.9% over 64 seeds, and about 6% over 32 on later code, with standard errors of 3 and 4%. `farming_trials_does_not_pay_in_short_windows` is expected to fail.
 - Beside machines of one slot, a busy fleet of servers makes 45 offers for 100 jobs, where the limit is 30. `a_busy_fleet_keeps_its_spans_beside_small_machines` is expected to fail.
 - Where a rollup is alone, [jobs that are far harder than declared](hard-jobs-were-raced-many-times.md) cause about 370% extra work on four seeds of twelve, where the limit is 300%. Their test is expected to fail.
 - After half of the fleet leaves, [the price](../price.md) takes 35 minutes to bring the load under 75%, where the aim is 30. Its test is expected to fail.

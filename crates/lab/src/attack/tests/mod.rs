@@ -120,7 +120,7 @@ do_not_pay! {
     loafing_does_not_pay: Loafing,
 }
 
-// Known issue: it gains about 3%, give or take as much. One seed's gain varies by a quarter of the profit, so
+// Known issue: it gains 3 to 6%, give or take 4%. One seed's gain varies by a quarter of the profit, so
 // only a loss that is clear of the mean's error shows that it does not pay.
 #[test]
 #[should_panic(expected = "it may pay")]

@@ -42,7 +42,7 @@ do_not_pay_among_servers! {
     farming_trials_does_not_pay: TrialFarming,
 }
 
-// Known issue: it earns about 6% more than honest work. Three seeds are too few to show that.
+// Known issue: it earns 4 to 6% more than honest work. Three seeds are too few to show that.
 #[test]
 #[should_panic(expected = "it pays")]
 fn posing_as_small_provers_does_not_pay() {
