@@ -141,6 +141,7 @@ Many entries end with the exact rules and rare cases that the manual leaves out.
 
 ## Finding out whether it holds
 
+- [Each change to an existing check, what it lets through, and who read it](changed-checks.md)
 - [Upgrades are tested with each release's real program](upgrade-test.md)
 - [A release knows one predecessor, and clients state their release](one-predecessor.md)
 - [One check for each commit, and one for each release](two-checks.md)

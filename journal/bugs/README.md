@@ -90,6 +90,9 @@ The outside cases that they name were scripts for real processes. Commit `388aef
 
 ## Wrong answers
 
+- [`rollup deploy --from N` pins an orphan if the rollup rewinds meanwhile](deploy-during-a-rewind.md)
+- [A provider's error with no envelope shows the URL's key](key-in-a-bare-error.md)
+- [Thieves who lead the honest member ahead raise no alarm of a false sheet](theft-behind-a-member-led-ahead.md)
 - [`worker revoke` ended with 0, and the worker stayed in service](revocation-that-does-nothing.md)
 - [`coppice-evm settle` succeeds for a batch that was never settled](evm-settle-of-an-orphan.md)
 - [One crash of its backend ends the stream of `rollup serve`, as if for good](serve-quits-on-a-backend-crash.md)
@@ -217,6 +220,8 @@ The outside cases that they name were scripts for real processes. Commit `388aef
 
 ## Crashes, hangs, and resources that anybody could use up
 
+- [With every history store out, a number that is used again needs its epoch](store-outage-stops-a-replacement.md)
+- [A command whose sends are all refused as underpriced waits for ever](underpriced-for-ever.md)
 - [A backend whose executions hang is never restarted](stuck-execution-never-mended.md)
 - [On full disks every node stops, with open batches and ballast left](full-disks-stop-history.md)
 - [`resume` and `worker revoke` fail on a full disk on which the node would serve](resume-on-a-full-disk.md)
@@ -545,6 +550,7 @@ The outside cases that they name were scripts for real processes. Commit `388aef
 
 ## Tests and tools
 
+- [Six seeds failed by the simulation's own faults](six-seeds-and-their-checks.md)
 - [A drill on a starved machine reports `fair_slashes`](starved-provers-in-a-drill.md)
 - [The outside checker blames a farm's stopped machine for an idle fleet](farm-on-an-idle-fleet.md)
 - [The history checker counted an excused lease as live](excused-lease-counted-as-live.md)

@@ -1,7 +1,7 @@
-# The open bugs of release 0.4.0, with their seeds and runs
+# The open bugs, with their seeds and runs
 
 [The known issues](../../docs/known-issues.md) give each one line, and are the list to go by. Unless it says otherwise here, each has a test that is expected to fail: `git grep -A3 'Known issue:'` finds them.
-A *case* is a script on real processes: `cargo xtask outside cases NAME` runs it.
+A *case* is a script on real processes: `cargo xtask outside cases NAME` runs it. Many more bugs than are named here have a case in the group `open` of [the list](../../testing/outside/cases/LIST), whose first lines say what it stages.
 
 ## Lost data
 
