@@ -25,7 +25,7 @@ const SECONDS_PER_BLOCK: u64 = 180;
 const DEPOSIT: u64 = 90_000_000;
 const CASH_OUT: u64 = 700_000;
 /// Its proofs are long enough to go to workers.
-const REGISTER: &str = "rollup register egret --depth 2 --leaf-work 1s --merge-work 100ms --window 1h --proof-bytes 10000";
+const REGISTER: &str = "rollup register egret --depth 2 --leaf-work 6s --merge-work 100ms --window 1h --proof-bytes 10000";
 const SUBMIT: &str = "batch submit --rollup egret batch.txt";
 
 pub(crate) async fn play(setup: &Setup<'_>) -> Result<()> {

@@ -94,8 +94,8 @@ impl Scene {
             "wallet new",
             "wallet faucet",
             "stake deposit 50000000",
-            "rollup register long --depth 0 --window 23h --leaf-work 50m",
-            "rollup register short --depth 0 --window 23h --leaf-work 10s",
+            "rollup register long --system stand-in --depth 0 --window 23h --leaf-work 50m",
+            "rollup register short --system stand-in --depth 0 --window 23h --leaf-work 10s",
         ] {
             user.run(founder, line).await?;
         }

@@ -19,7 +19,7 @@ use crate::steps::UPGRADE;
 use crate::terminal::{PATIENCE, spawn_briefly, wait_for};
 use crate::trio::{FAUCET, Setup, wait_until_serving};
 
-/// The upgrade follows an addition and its cancellation.
+/// The upgrade follows a replacement and its cancellation.
 const UPGRADE_SERIAL: u64 = 3;
 /// Much shorter than any step of the hand-over.
 const GLANCE: Duration = Duration::from_millis(1);
@@ -97,8 +97,10 @@ impl Lone<'_> {
     /// The newcomer never comes, so the change lasts until it is cancelled.
     async fn try_during_a_change_of_members(&self) -> Result<()> {
         let (latest, terminal) = (&self.setup.latest, &self.node.terminal);
-        let add = format!("coordinator add {} --keystore key.json", self.absent_card);
-        terminal.run(latest, &add).await?;
+        let (own, absent) = (&self.node.address, &self.absent_card);
+        terminal
+            .run(latest, &format!("coordinator replace {own} {absent} --keystore key.json"))
+            .await?;
         let refusal = terminal.run(latest, UPGRADE).await.err().context("the consent was given")?;
         ensure!(refusal.to_string().contains("change_under_way"), refusal);
         terminal.run(latest, "coordinator cancel --keystore key.json --wait").await.map(drop)
@@ -115,7 +117,7 @@ impl Lone<'_> {
         self.node.terminal.run(&self.setup.latest, resume).await.map(drop)
     }
 
-    /// For all that the node can tell, the network has grown since the backup. So it must not run the
+    /// For all that the node can tell, it has been replaced since the backup. So it must not run the
     /// backup's release, which would serve.
     async fn restore_under_the_latest_program(&mut self) -> Result<()> {
         self.node.kill();

@@ -1,7 +1,9 @@
 //! Two members move after the switch, and every disk is then restored from before it. The earlier release
-//! runs those disks, so it must find the movers too.
+//! runs those disks, so it must find the movers too. The anchors have changes that the logs lack, so it then reports a fork.
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
+use coppice_protocol::NodeStatus;
+use futures::future::join_all;
 use toml::Table;
 
 use crate::case::{LATEST, PREVIOUS};
@@ -42,7 +44,18 @@ pub(crate) async fn play(setup: &Setup<'_>) -> Result<()> {
     for node in &mut nodes {
         node.start(latest).await?;
     }
-    wait_until_serving(&nodes, PREVIOUS).await?;
+    // A leader stays with the latest release until it has an entry to apply, and a fork logs none.
+    wait_for("a majority to report the fork under the previous release", async || {
+        let statuses = join_all(nodes.iter().map(Node::status)).await;
+        ensure!(statuses.iter().flatten().all(|it| !it.ready), "a fork serves");
+        let reports = |it: &&NodeStatus| {
+            it.version.starts_with(PREVIOUS) && it.leader.is_some() && it.fork.is_some()
+        };
+        let are_joined =
+            statuses.iter().all(|it| it.as_ref().is_some_and(|it| it.leader.is_some()));
+        Ok((are_joined && statuses.iter().flatten().filter(reports).count() >= 2).then_some(()))
+    })
+    .await?;
     narrator.say("passed: disks from before the switch have found the members that moved after it");
     Ok(())
 }

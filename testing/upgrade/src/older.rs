@@ -19,7 +19,7 @@ pub(crate) async fn forge(setup: &Setup<'_>, network: &Network) -> Result<Addres
         "wallet new",
         "wallet faucet",
         "stake deposit 1000000",
-        "rollup register crow --depth 0 --window 1h",
+        "rollup register crow --system stand-in --depth 0 --window 1h",
         "batch submit batch.txt",
     ] {
         forger.run(&setup.founder, line).await?;
