@@ -226,6 +226,7 @@ The outside cases that they name were scripts for real processes. Commit `388aef
 - [On full disks every node stops, with open batches and ballast left](full-disks-stop-history.md)
 - [`resume` and `worker revoke` fail on a full disk on which the node would serve](resume-on-a-full-disk.md)
 - [After a rollback that root ran, the node could not read its history](rollback-by-root.md)
+- [A rollback to one backup of the previous release never started](rollback-to-the-previous-release.md)
 - [One give-back stopped every coordinator, and again at every start](give-back-stops-every-node.md)
 - [Inputs that nobody took filled a coordinator's memory](unread-pushes-fill-memory.md)
 - [A deployment was sent with less gas than its estimate](gas-below-the-estimate.md)

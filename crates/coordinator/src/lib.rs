@@ -53,7 +53,7 @@ pub use replica::Letter;
 pub use server::{
     BackupError, BackupFile, INSPECT_COMMAND, Inspection, Manifest, Restore, Revocations, Sheet,
     StoppedNode, back_up, check_is_no_stream, found, rewrite_data_dir, run, saved_anchor,
-    serve_connections, set_anchor, stamp_anchor, trusts_earlier_release,
+    serve_connections, set_anchor, stamp_anchor,
 };
 pub use upgrade::{
     PREVIOUS, Release, Releases, inherited_key, is_followed, mark_as_followed, own_config_file,

@@ -3,9 +3,7 @@
 use std::io;
 
 use anyhow::Context;
-use coppice_coordinator::{
-    Config, NodeError, Releases, inherited_key, mark_as_followed, trusts_earlier_release,
-};
+use coppice_coordinator::{Config, NodeError, Releases, inherited_key, mark_as_followed};
 use futures::FutureExt;
 
 use crate::failure::Outcome;
@@ -72,8 +70,6 @@ pub(crate) async fn run(arguments: Arguments, output: Output) -> Outcome {
         Err(NodeError::Premature) => {
             let previous = releases.previous()?;
             mark_as_followed(&config.data_dir).map_err(NodeError::DataDirectory)?;
-            let trust_disk = trusts_earlier_release(&config, key.address()).await?;
-            let config = Config { trust_disk, ..config };
             let settings = (&config, file.as_deref());
             give_way(signals, || releases.execute_previous(&previous, settings, &key))?;
         }

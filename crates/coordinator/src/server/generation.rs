@@ -14,7 +14,6 @@ use coppice_proof::Address;
 use coppice_protocol::{Anchor, Backup, Generation, GenesisFile, Rollback};
 
 use super::anchor_file::{AWAITS_ENTRY, GENERATION, ROLLBACK, locate, read_beside, remove, write};
-use super::stamp_file::StampFile;
 use super::{data_dir, saved_anchor, stamp_anchor};
 use crate::membership::{anchor_of_backup, describe_backup};
 use crate::{Config, NodeError};
@@ -158,26 +157,4 @@ fn set_aside(data_dir: &Path) -> io::Result<()> {
         "set aside the data of a history that was given up; delete it once this node is whole"
     );
     sync_directory(data_dir)
-}
-
-/// Whether the earlier release that is about to run must be told to trust its disk, since it knows of
-/// no generations. That holds once for each of the operator's words.
-///
-/// It would not wait for the backup. So an older disk is never trusted: it must hear from every member.
-pub async fn trusts_earlier_release(config: &Config, own: Address) -> Result<bool, NodeError> {
-    let (anchor, word) = (locate(config)?, locate(config)?.with_extension(AWAITS_ENTRY));
-    if !word.exists() {
-        return Ok(false);
-    }
-    let genesis = GenesisFile::load(&config.genesis)?;
-    let installed = installed(config, &genesis)?;
-    let (_, backup) = open_backup(config, &genesis, own).await?;
-    let is_older = installed.zip(backup).is_some_and(|(generation, own)| {
-        generation
-            .backup()
-            .is_newer_than(&Backup { generation: generation.backup().generation, ..own })
-    });
-    let is_stamped = StampFile::of(&anchor, &config.data_dir).read().is_intact;
-    remove(&word).map_err(|cause| NodeError::Io { path: word, cause })?;
-    Ok(is_stamped && !is_older)
 }
