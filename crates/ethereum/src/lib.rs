@@ -35,7 +35,7 @@ pub use self::freeze::freeze;
 pub use self::local::LocalChain;
 pub use self::observe::Observer;
 pub use self::payout::{PaidOut, Payment, Payout, pay_out};
-pub use self::poster::{Poster, Progress};
+pub use self::poster::{Draft, Poster, Progress};
 pub use self::rollup::{FinalHead, RollupHead, RollupReader, deploy_rollup, deploy_roster};
 pub use self::sheets::Posting;
 pub use self::token::{deploy_test_token, give_ether, mint, token_balance, token_decimals};

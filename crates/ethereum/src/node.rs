@@ -37,7 +37,11 @@ const EXECUTION_FAILED: i64 = -32_015;
 
 /// Its `Debug` hides the provider's, which shows the whole URL.
 #[derive(Clone)]
-pub(crate) struct Node(RootProvider);
+pub(crate) struct Node {
+    patient: RootProvider,
+    /// It repeats nothing. A transaction that has had to wait may no longer be wanted.
+    pub(crate) once: RootProvider,
+}
 
 /// Repeats a request that the provider has turned away whatever it asked.
 #[derive(Clone, Copy, Debug)]
@@ -57,10 +61,13 @@ impl Node {
             client.build().map_err(|it| Error::Unreachable(it.without_url().to_string()))?;
         // The provider's budget is not known, so the policy alone sets each pause.
         let retries = RetryBackoffLayer::new_with_policy(RETRIES, 0, u64::MAX, WhileBusy);
-        let layers = ClientBuilder::default().layer(retries);
-        let layers = layers.layer(layer_fn(|inner| without_secret(url.clone(), inner)));
-        let client = layers.http_with_client(client, url.0.clone());
-        Ok(Self(RootProvider::new(client)))
+        let secret = layer_fn(|inner| without_secret(url.clone(), inner));
+        let once = ClientBuilder::default().layer(secret);
+        let patient = ClientBuilder::default().layer(retries).layer(secret);
+        Ok(Self {
+            patient: RootProvider::new(patient.http_with_client(client.clone(), url.0.clone())),
+            once: RootProvider::new(once.http_with_client(client, url.0.clone())),
+        })
     }
 }
 
@@ -99,6 +106,12 @@ where
             result => return result,
         }
     }
+}
+
+/// How long to wait after so many `failures`, if the last `error` is a busy provider's and tries are left.
+pub(crate) fn pause_if_busy(error: &TransportError, failures: u32) -> Option<Duration> {
+    let pause = WhileBusy.backoff_hint_with_retry_count(error, failures);
+    pause.filter(|_| failures <= RETRIES && WhileBusy.should_retry(error))
 }
 
 /// Whether a node's `reason` for refusing a transaction is that it offers too little.
@@ -208,7 +221,7 @@ impl std::ops::Deref for Node {
     type Target = RootProvider;
 
     fn deref(&self) -> &RootProvider {
-        &self.0
+        &self.patient
     }
 }
 

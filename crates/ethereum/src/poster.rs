@@ -21,7 +21,7 @@ use tokio::time::{Instant, sleep};
 use crate::abi;
 use crate::chain::{Block, Chain};
 use crate::error::Error;
-use crate::node::{PATIENCE, is_underpriced, persist};
+use crate::node::{PATIENCE, is_underpriced, pause_if_busy, persist};
 use crate::offer::{Going, Offer, Price, gas_limit};
 use crate::transaction::{Pin, Transaction};
 
@@ -54,6 +54,16 @@ pub enum Progress {
     TooDear(u64),
     /// This block shows the work done, and is not finalized yet.
     Mined(u64),
+}
+
+/// A transaction with its nonce, gas and price. Nothing more is asked of the node before it is sent.
+#[derive(Debug)]
+pub struct Draft {
+    wanted: Transaction,
+    gas_limit: u64,
+    offer: Offer,
+    /// How often a busy provider has turned it away.
+    failures: u32,
 }
 
 /// Sends one key's transactions. Two posters with one key replace each other's.
@@ -284,25 +294,46 @@ impl Poster {
 
     /// Sends the transaction that is `wanted` at the [`latest`](Self::latest) block, unless the last may yet be mined.
     pub async fn offer(&mut self, wanted: &Transaction, latest: Block) -> Result<(), Error> {
+        let mut next = self.draft(wanted, latest).await?;
+        while let Some(draft) = next {
+            next = self.hand_over(draft).await?;
+        }
+        Ok(())
+    }
+
+    /// The first half of an [offer](Self::offer), for a caller whose wish may end while the node is slow.
+    pub async fn draft(
+        &mut self,
+        wanted: &Transaction,
+        latest: Block,
+    ) -> Result<Option<Draft>, Error> {
         let (sender, (seen, nonce)) = (self.sender(), self.seen);
         assert_eq!(seen, latest.hash, "the look began with this block");
         let last = self.offer.filter(|it| it.nonce == nonce);
         let is_pinned_elsewhere =
             wanted.pin.as_ref().and_then(|it| it.get()).is_some_and(|&only| only != nonce);
         if is_pinned_elsewhere || last.is_some_and(|it| it.is_fresh(latest.number)) {
-            return Ok(());
+            return Ok(None);
         }
         let gas = wanted.gas(&self.chain, sender, latest).await;
         let now = self.chain.node.get_transaction_count(abi::address(sender)).latest();
         if [self.chain.nonce(sender, latest).await?, now.await?] != [nonce; 2] {
-            return Ok(());
+            return Ok(None);
         }
         let gas_limit = gas_limit(gas?, latest.gas_limit);
         if u128::from(latest.base_fee) > self.most_fee {
             self.tell(Progress::TooDear(latest.base_fee));
-            return Ok(());
+            return Ok(None);
         }
         let price = self.price(gas_limit, last, latest).await?;
+        let offer = Offer { nonce, block: latest.number, price, is_outbid: false };
+        Ok(Some(Draft { wanted: wanted.clone(), gas_limit, offer, failures: 0 }))
+    }
+
+    /// Signs a `draft` and sends it once. If the provider is busy, it waits and gives the draft back.
+    pub async fn hand_over(&mut self, mut draft: Draft) -> Result<Option<Draft>, Error> {
+        let Draft { ref wanted, gas_limit, offer, .. } = draft;
+        let (sender, Offer { nonce, price, .. }) = (self.sender(), offer);
         let signed = self.sign(TxEip1559 {
             chain_id: self.chain.id(),
             nonce: wanted.pin.as_ref().map_or(nonce, |it| *it.get_or_init(|| nonce)),
@@ -321,28 +352,25 @@ impl Poster {
         }
         let contract = wanted.to.is_create().then(|| abi::address_under(sender, nonce));
         self.tell(Progress::Sent { hash, nonce, fee: price.fee, is_pinned, contract });
-        let offer = Offer { nonce, block: latest.number, price, is_outbid: false };
-        self.submit(&signed, offer, last).await
+        let Err(error) = self.chain.node.once.send_raw_transaction(&signed.encoded_2718()).await
+        else {
+            self.offer = Some(offer);
+            return Ok(None);
+        };
+        draft.failures += 1;
+        if let Some(pause) = pause_if_busy(&error, draft.failures) {
+            sleep(pause).await;
+            return Ok(Some(draft));
+        }
+        match Error::from(error) {
+            Error::Node(reason) => self.note_refusal(offer, reason).await.map(|()| None),
+            error => Err(error),
+        }
     }
 
     /// Notes the `offer` if a pool has weighed it, and fails unless a pool has something under its nonce.
-    async fn submit(
-        &mut self,
-        signed: &TxEnvelope,
-        mut offer: Offer,
-        last: Option<Offer>,
-    ) -> Result<(), Error> {
-        let node = &self.chain.node;
-        let reason = match node.send_raw_transaction(&signed.encoded_2718()).await {
-            Ok(_) => {
-                self.offer = Some(offer);
-                return Ok(());
-            }
-            Err(error) => match Error::from(error) {
-                Error::Node(reason) => reason,
-                error => return Err(error),
-            },
-        };
+    async fn note_refusal(&mut self, mut offer: Offer, reason: String) -> Result<(), Error> {
+        let (node, last) = (&self.chain.node, self.offer.filter(|it| it.nonce == offer.nonce));
         let pending = node.get_transaction_count(abi::address(self.sender())).pending().await?;
         let (is_pooled, is_underpriced) = (pending > offer.nonce, is_underpriced(&reason));
         // Unless it would have replaced the last, the rival may be that.

@@ -166,24 +166,27 @@ impl Settler {
         if due.is_empty() {
             return Ok(());
         }
-        let transaction = match self.find_committee(at).await? {
-            Some(enactment) => enactment,
+        let (transaction, batches) = match self.find_committee(at).await? {
+            Some(enactment) => (enactment, &due[..0]),
             None => {
                 let batches = &due[..due.len().min(BATCHES_AT_ONCE)];
-                let transaction = self.settlement(batches).await?;
-                // The certificates may have been waited for through an outage, and the operator has gone on.
-                let lineage = self.lineage.read(&self.client, self.name, first).await?;
-                if !lineage.due(head, self.end)?.starts_with(batches) {
-                    return Ok(());
-                }
-                transaction
+                (self.settlement(batches).await?, batches)
             }
         };
-        let offered = self.poster.offer(&transaction, at).await;
-        if let Err(coppice_ethereum::Error::Reverted(_)) = offered {
+        let drafted = self.poster.draft(&transaction, at).await;
+        if let Err(coppice_ethereum::Error::Reverted(_)) = drafted {
             self.certificates.clear();
         }
-        Ok(offered?)
+        let mut next = drafted?;
+        while let Some(draft) = next {
+            // The operator may have gone on while the certificates or the provider were waited for.
+            let lineage = self.lineage.read(&self.client, self.name, first).await?;
+            if !lineage.due(head, self.end)?.starts_with(batches) {
+                break;
+            }
+            next = self.poster.hand_over(draft).await?;
+        }
+        Ok(())
     }
 
     /// Learns whose signatures the contract wants. If its roster's notice of the network's own members has

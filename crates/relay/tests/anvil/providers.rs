@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use coppice_ethereum::{
     BridgeReader, Deposited, Error, LocalChain, Poster, Progress, RollupHead, RollupReader,
-    deploy_rollup, deploy_test_token, deposit, token_decimals,
+    Transaction, deploy_rollup, deploy_test_token, deposit, token_decimals,
 };
 use coppice_market::{Amount, BridgeContract};
 use coppice_proof::{Depth, Profile, Sequence, Settings, State};
@@ -209,4 +209,25 @@ async fn a_rollup_on_a_bridge_is_read_without_any_revert() {
         BridgeContract { address: contract, ..world.bridge.contract() },
     );
     assert!(matches!(wrong.state(at).await, Err(Error::WrongContract(_))));
+}
+
+#[tokio::test]
+async fn a_transaction_that_a_busy_provider_turns_away_goes_back_to_its_caller() {
+    let Some(world) = World::start().await else { return };
+    world.stop_mining().await;
+    let provider = BadProvider::before(&world.anvil, Habits::default()).await;
+    let poster = &mut world.behind(&provider).0;
+    let (wanted, at) =
+        (Transaction::new(Some(poster.sender()), vec![1]), poster.latest().await.unwrap());
+    let draft = poster.draft(&wanted, at).await.unwrap().unwrap();
+    assert!(!poster.has_offer());
+
+    let asked = provider.asked("");
+    provider.behave(Habits { rate: Some(0), ..Habits::default() });
+    let draft = poster.hand_over(draft).await.unwrap().expect("it may be wanted no longer");
+    assert_eq!((provider.asked(""), provider.asked("eth_sendRaw")), (asked + 1, 1));
+
+    provider.behave(Habits::default());
+    assert!(poster.hand_over(draft).await.unwrap().is_none());
+    assert_eq!(world.pooled().await.unwrap()["input"], "0x01");
 }
