@@ -2,7 +2,7 @@
 //!
 //! An offer rises only on a sign that the last was too low. Waiting is a weak sign, since a provider may
 //! take transactions and lose them, so it leads to at most [`MOST_TIPS`] times the going tip. Only a
-//! dearer rival in the pool, or a base fee above the offer, leads further.
+//! dearer rival in the pool, a base fee above the offer, or a retraction leads further.
 
 /// A transaction that has waited for so many blocks is sent again.
 const BLOCKS_BEFORE_RESEND: u64 = 3;
@@ -34,6 +34,8 @@ pub(crate) struct Offer {
     pub(crate) price: Price,
     /// The pool has a dearer one under that nonce, which is not this poster's.
     pub(crate) is_outbid: bool,
+    /// It must not be mined, so the next has to replace it at once.
+    pub(crate) is_retracted: bool,
 }
 
 impl Price {
@@ -43,7 +45,8 @@ impl Price {
         let Self { fee, tip } = last.map_or(usual, |last| {
             let raised = last.price.raised();
             let was_too_low = last.is_outbid || last.price.fee < going.base_fee;
-            if was_too_low || raised.tip <= going.tip.saturating_mul(MOST_TIPS) {
+            if was_too_low || last.is_retracted || raised.tip <= going.tip.saturating_mul(MOST_TIPS)
+            {
                 Self { fee: raised.fee.max(usual.fee), tip: raised.tip.max(usual.tip) }
             } else {
                 last.price
@@ -71,9 +74,13 @@ impl Going {
 }
 
 impl Offer {
+    pub(crate) fn new(nonce: u64, block: u64, price: Price) -> Self {
+        Self { nonce, block, price, is_outbid: false, is_retracted: false }
+    }
+
     /// Whether it may yet be mined as it is, after the block with this `number`.
     pub(crate) fn is_fresh(&self, number: u64) -> bool {
-        number.abs_diff(self.block) < BLOCKS_BEFORE_RESEND
+        !self.is_retracted && number.abs_diff(self.block) < BLOCKS_BEFORE_RESEND
     }
 }
 
@@ -92,7 +99,7 @@ mod tests {
 
     fn after_many(going: Going, is_outbid: bool) -> Price {
         (0..100).fold(GOING.price(), |price, block| {
-            Price::after(Some(Offer { nonce: 0, block, price, is_outbid }), going, 200_000)
+            Price::after(Some(Offer { is_outbid, ..Offer::new(0, block, price) }), going, 200_000)
         })
     }
 
@@ -105,7 +112,7 @@ mod tests {
     #[test]
     fn an_offer_at_its_bound_is_replaced_when_the_base_fee_passes_it() {
         let price = after_many(GOING, false);
-        let last = Some(Offer { nonce: 0, block: 0, price, is_outbid: false });
+        let last = Some(Offer::new(0, 0, price));
         let next = Price::after(last, Going { base_fee: 40_000, ..GOING }, 200_000);
         assert!(next.replaces(price) && next.fee > 80_000 && next.tip < 400, "{next:?}");
     }

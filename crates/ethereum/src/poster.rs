@@ -7,6 +7,7 @@
 //! While anvil seals a block, it shows that block's state under the hash of the one before. So nothing is
 //! sent on a look during which the nonce moved, and no refusal is believed at its first sight.
 
+use std::collections::BTreeMap;
 use std::fmt;
 use std::time::Duration;
 
@@ -75,8 +76,8 @@ pub struct Poster {
     listeners: Vec<Listener>,
     told: Option<Progress>,
     offer: Option<Offer>,
-    /// The nonce of the last transaction that it has handed to the node, which may have taken it without a word.
-    handed_over: Option<u64>,
+    /// What it has handed to the node under the last nonce, by hash. The node may have taken any without a word.
+    handed_over: BTreeMap<Keccak, Offer>,
     /// The hashes of the attempts at a transaction that may be carried out only once.
     sent: Vec<Keccak>,
     /// The block of the last look, and the sender's nonce as that look began.
@@ -100,7 +101,7 @@ impl Poster {
             listeners: Vec::new(),
             told: None,
             offer: None,
-            handed_over: None,
+            handed_over: BTreeMap::new(),
             sent: Vec::new(),
             seen: (Keccak::ZERO, 0),
             pause: PAUSES[0],
@@ -283,7 +284,17 @@ impl Poster {
 
     /// Whether a transaction that it may have sent was still unmined at the [`latest`](Self::latest) block.
     pub fn has_offer(&self) -> bool {
-        self.handed_over == Some(self.seen.1)
+        self.handed_over.values().any(|it| it.nonce == self.seen.1)
+    }
+
+    /// Has the next offer replace at once whatever it has sent under that nonce, at the price that this takes.
+    pub fn retract(&mut self) {
+        let dearest = self.handed_over.values().copied().reduce(|one, other| {
+            let (fee, tip) =
+                (one.price.fee.max(other.price.fee), one.price.tip.max(other.price.tip));
+            Offer { price: Price { fee, tip }, ..one }
+        });
+        self.offer = dearest.map(|it| Offer { is_retracted: true, ..it });
     }
 
     /// Waits for a part of the time that the chain's blocks take to come.
@@ -326,7 +337,7 @@ impl Poster {
             return Ok(None);
         }
         let price = self.price(gas_limit, last, latest).await?;
-        let offer = Offer { nonce, block: latest.number, price, is_outbid: false };
+        let offer = Offer::new(nonce, latest.number, price);
         Ok(Some(Draft { wanted: wanted.clone(), gas_limit, offer, failures: 0 }))
     }
 
@@ -344,9 +355,10 @@ impl Poster {
             input: wanted.input.clone(),
             ..TxEip1559::default()
         });
-        // Noted first, since a node that gives no answer may have taken it.
-        self.handed_over = Some(nonce);
         let (hash, is_pinned) = (abi::our_hash(*signed.tx_hash()), wanted.pin.is_some());
+        // Noted first, since a node that gives no answer may have taken it.
+        self.handed_over.retain(|_, it| it.nonce == nonce);
+        self.handed_over.insert(hash, offer);
         if is_pinned && !self.sent.contains(&hash) {
             self.sent.push(hash);
         }

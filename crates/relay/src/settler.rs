@@ -36,6 +36,8 @@ pub struct Settler {
     committee: BTreeSet<Address>,
     /// Theirs, each with its batch, since a rollback may give the number to another.
     certificates: Vec<(Admission, Certificate)>,
+    /// The batches of the last transaction that it has sent, until that is retracted.
+    offered: Vec<Admission>,
     /// How far its settled batches have been reported.
     reported: FinalHead,
 }
@@ -84,8 +86,20 @@ impl Settler {
                 format!("only {settler} may settle with this contract, and the wallet is {sender}");
             return Err(coppice_ethereum::Error::WrongContract(advice).into());
         }
-        let (end, (lineage, committee, certificates)) = (Sequence(u64::MAX), Default::default());
-        Ok(Self { client, poster, name, contract, end, lineage, committee, certificates, reported })
+        let (lineage, committee, certificates, offered) = Default::default();
+        let end = Sequence(u64::MAX);
+        Ok(Self {
+            client,
+            poster,
+            name,
+            contract,
+            end,
+            lineage,
+            committee,
+            certificates,
+            offered,
+            reported,
+        })
     }
 
     /// Steps for ever, and tells the `listener` what each step has found.
@@ -132,6 +146,11 @@ impl Settler {
         let first = reported.next.map_or(head.next, |next| next.min(head.next));
         let lineage = self.lineage.read(&self.client, self.name, first).await?;
         let due = lineage.due(head, self.end);
+        if self.poster.has_offer() && !due.as_deref().unwrap_or_default().starts_with(&self.offered)
+        {
+            self.poster.retract();
+            self.offered.clear();
+        }
         let is_stale = self.poster.has_offer() && due.as_ref().map_or(true, Vec::is_empty);
         if is_stale {
             // Only another transaction under its nonce keeps the batches that were sent off the chain.
@@ -184,6 +203,7 @@ impl Settler {
             if !lineage.due(head, self.end)?.starts_with(batches) {
                 break;
             }
+            self.offered = batches.to_vec();
             next = self.poster.hand_over(draft).await?;
         }
         Ok(())

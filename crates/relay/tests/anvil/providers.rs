@@ -50,6 +50,15 @@ impl World {
         tokio::select! { result = work => result, never = mining => never }
     }
 
+    /// Offers a transfer with this `input`, after so many `blocks` that have no room for one.
+    async fn offer_after(&self, blocks: u64, poster: &mut Poster, input: u8) {
+        self.anvil.request("evm_setBlockGasLimit", json!(["0x61a8"])).await.unwrap();
+        self.anvil.mine(blocks).await.unwrap();
+        self.anvil.request("evm_setBlockGasLimit", json!(["0x1c9c380"])).await.unwrap();
+        let at = poster.latest().await.unwrap();
+        poster.offer(&Transaction::new(Some(poster.sender()), vec![input]), at).await.unwrap();
+    }
+
     /// The transaction that the owner has in the pool.
     pub(crate) async fn pooled(&self) -> Option<Value> {
         let pool = self.anvil.request("txpool_content", json!([])).await.unwrap();
@@ -230,4 +239,21 @@ async fn a_transaction_that_a_busy_provider_turns_away_goes_back_to_its_caller()
     provider.behave(Habits::default());
     assert!(poster.hand_over(draft).await.unwrap().is_none());
     assert_eq!(world.pooled().await.unwrap()["input"], "0x01");
+}
+
+#[tokio::test]
+async fn a_retracted_transaction_is_replaced_at_once_however_long_it_has_waited() {
+    let Some(world) = World::start().await else { return };
+    world.stop_mining().await;
+    let poster = &mut world.poster();
+    let nonce = poster.next_nonce().await;
+    // A wish that only changes, as a growing settlement does, raises the tip no further than waiting.
+    for input in 1..=10 {
+        world.offer_after(3, poster, input).await;
+    }
+    assert!(number(&world.pooled().await.unwrap()["maxPriorityFeePerGas"]) <= 3 * GWEI);
+    poster.retract();
+    world.offer_after(1, poster, 0xff).await;
+    assert_eq!(world.pooled().await.unwrap()["input"], "0xff");
+    assert_eq!(poster.next_nonce().await, nonce, "nothing was mined");
 }
