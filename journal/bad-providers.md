@@ -34,7 +34,8 @@ The pending nonce also spares us each client's words for "already known".
 ## Who repeats what?
 
 Alloy's layer repeats one request while the provider is busy: HTTP 429 and 5xx, the codes of rate limits, and broken connections. Its own policy would also repeat Infura's
-"more than 10000 results", which shares a code with the rate limit, and "header not found", which after a reorg never passes. Any other failure repeats the whole read at a new block, within the user's patience.
+"more than 10000 results", which shares a code with the rate limit, and "header not found", which after a reorg never passes. Any other error with a general code is repeated at once, four times at most. A transaction is repeated only by its poster.
+A failure that is left repeats the whole read at a new block, within the user's patience.
 
 Providers share no code for a range of logs that is too wide. So the width halves at any failure, and grows by an eighth at each success. With only the halving, stray errors would shrink it to one block for good.
 

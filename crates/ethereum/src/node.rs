@@ -30,6 +30,12 @@ const RETRIES: u32 = 13;
 const BACKOFF: [Duration; 2] = [Duration::from_millis(100), Duration::from_secs(2)];
 /// The longest pause that a provider may ask for.
 const LONGEST_HINT: Duration = Duration::from_secs(10);
+/// How often a request is repeated at once after an error that may be a stray one.
+const STRAY_REPEATS: u32 = 4;
+/// A request that has failed for so long is too hard for the node, and is not repeated at once.
+const STRAY_SPAN: Duration = Duration::from_secs(3);
+/// JSON-RPC's internal error, and the server error that clients give when they have no better code.
+const VAGUE: [i64; 2] = [-32_603, -32_000];
 /// The code of a revert, by Ethereum's specification of its API.
 const REVERTED: i64 = 3;
 /// Nethermind's and Parity's code of a failed execution, whose details are in `data`.
@@ -63,7 +69,8 @@ impl Node {
         let retries = RetryBackoffLayer::new_with_policy(RETRIES, 0, u64::MAX, WhileBusy);
         let secret = layer_fn(|inner| without_secret(url.clone(), inner));
         let once = ClientBuilder::default().layer(secret);
-        let patient = ClientBuilder::default().layer(retries).layer(secret);
+        let patient =
+            ClientBuilder::default().layer(retries).layer(layer_fn(past_strays)).layer(secret);
         Ok(Self {
             patient: RootProvider::new(patient.http_with_client(client.clone(), url.0.clone())),
             once: RootProvider::new(once.http_with_client(client, url.0.clone())),
@@ -82,6 +89,36 @@ fn without_secret(url: NodeUrl, inner: impl Transport + Clone) -> impl Transport
             Err(RpcError::ErrorResp(error))
         })
     })
+}
+
+/// Some providers fail a share of all requests, so a read that takes many would seldom end.
+fn past_strays(inner: impl Transport + Clone) -> impl Transport + Clone {
+    service_fn(move |request| -> TransportFut<'static> {
+        let mut inner = inner.clone();
+        Box::pin(async move {
+            let began = Instant::now();
+            for _ in 0..STRAY_REPEATS {
+                match inner.call(Clone::clone(&request)).await {
+                    Err(error) if may_be_stray(&error) && began.elapsed() < STRAY_SPAN => {}
+                    answer => return answer,
+                }
+            }
+            inner.call(request).await
+        })
+    })
+}
+
+/// Whether it is a node's answer that blames neither the request nor the load.
+fn may_be_stray(error: &TransportError) -> bool {
+    let is_vague = error.as_error_resp().is_some_and(|it| VAGUE.contains(&it.code));
+    is_vague && !blames_request(error) && !WhileBusy.should_retry(error)
+}
+
+/// Infura has one code for too many requests and for too many logs, so words decide.
+fn blames_request(error: &TransportError) -> bool {
+    let words = ["results", "range", "notfound"];
+    revert_data(error).is_some()
+        || error.as_error_resp().is_some_and(|it| has_any(&it.message, &words))
 }
 
 /// Repeats an `attempt` at several reads, until the node has failed it for longer than `patience`.
@@ -163,11 +200,7 @@ impl RetryPolicy for WhileBusy {
                 let failure = kind.as_custom().and_then(|it| it.downcast_ref::<reqwest::Error>());
                 failure.is_some_and(|it| !it.is_connect() && !it.is_timeout())
             }
-            // Infura has one code for too many requests and for too many logs.
-            RpcError::ErrorResp(it) if has_any(&it.message, &["results", "range", "notfound"]) => {
-                false
-            }
-            _ if revert_data(error).is_some() => false,
+            _ if blames_request(error) => false,
             // Alloy hides the status of an answer that has a JSON-RPC error in it.
             RpcError::ErrorResp(it) if has_any(&it.message, &["ratelimit", "toomanyrequests"]) => {
                 true

@@ -4,8 +4,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use coppice_ethereum::{
-    BridgeReader, Deposited, Error, LocalChain, Poster, Progress, RollupHead, RollupReader,
-    Transaction, deploy_rollup, deploy_test_token, deposit, token_decimals,
+    BridgeReader, Deposited, Error, LocalChain, Observer, Poster, Progress, RollupHead,
+    RollupReader, Transaction, deploy_rollup, deploy_test_token, deposit, token_decimals,
 };
 use coppice_market::{Amount, BridgeContract};
 use coppice_proof::{Depth, Profile, Sequence, Settings, State};
@@ -256,4 +256,17 @@ async fn a_retracted_transaction_is_replaced_at_once_however_long_it_has_waited(
     world.offer_after(1, poster, 0xff).await;
     assert_eq!(world.pooled().await.unwrap()["input"], "0xff");
     assert_eq!(poster.next_nonce().await, nonce, "nothing was mined");
+}
+
+#[tokio::test]
+async fn stray_errors_fail_no_read_of_the_bridge() {
+    let Some(world) = World::start().await else { return };
+    world.deposit(world.owner.address(), 70).await;
+    let habits = Habits { fails_every: Some(3), ..Habits::default() };
+    let provider = BadProvider::before(&world.anvil, habits).await;
+    let observer = Observer::new(provider.url(), world.bridge.contract()).unwrap();
+    for _ in 0..2 {
+        let (_, inflows) = observer.finalized(0, true).await.unwrap().unwrap();
+        assert_eq!(inflows.len(), 1);
+    }
 }
