@@ -24,7 +24,7 @@ So there is one reader of events. It goes backwards, which is the way that the c
 | A refusal that is not about price, with nothing in the pool | Nothing. The look fails |
 | The transaction was taken, or something is in the pool, and three blocks pass | A quarter more, up to three times the going tip. The provider may have lost it |
 | "Underpriced", with nothing in the pool | The same, and the look fails |
-| "Underpriced", with a pending nonce, for an offer that would have replaced our last | A quarter more, up to the cap. That is a rival |
+| "Underpriced", with a pending nonce, for an offer that would have replaced our last, and the node has taken none of ours | A quarter more, up to the cap. That is a rival |
 | The caller retracts the offer | A quarter more, at once |
 | The base fee has passed the offer | The going fee, with the quarter more that a replacement needs |
 

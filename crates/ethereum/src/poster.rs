@@ -78,6 +78,8 @@ pub struct Poster {
     offer: Option<Offer>,
     /// What it has handed to the node under the last nonce, by hash. The node may have taken any without a word.
     handed_over: BTreeMap<Keccak, Offer>,
+    /// The last nonce under which the node has taken one.
+    taken: Option<u64>,
     /// The hashes of the attempts at a transaction that may be carried out only once.
     sent: Vec<Keccak>,
     /// The block of the last look, and the sender's nonce as that look began.
@@ -102,6 +104,7 @@ impl Poster {
             told: None,
             offer: None,
             handed_over: BTreeMap::new(),
+            taken: None,
             sent: Vec::new(),
             seen: (Keccak::ZERO, 0),
             pause: PAUSES[0],
@@ -366,7 +369,7 @@ impl Poster {
         self.tell(Progress::Sent { hash, nonce, fee: price.fee, is_pinned, contract });
         let Err(error) = self.chain.node.once.send_raw_transaction(&signed.encoded_2718()).await
         else {
-            self.offer = Some(offer);
+            (self.offer, self.taken) = (Some(offer), Some(nonce));
             return Ok(None);
         };
         draft.failures += 1;
@@ -385,9 +388,12 @@ impl Poster {
         let (node, last) = (&self.chain.node, self.offer.filter(|it| it.nonce == offer.nonce));
         let pending = node.get_transaction_count(abi::address(self.sender())).pending().await?;
         let (is_pooled, is_underpriced) = (pending > offer.nonce, is_underpriced(&reason));
-        // Unless it would have replaced the last, the rival may be that.
-        offer.is_outbid =
-            is_pooled && is_underpriced && last.is_none_or(|it| offer.price.replaces(it.price));
+        // Unless it would have replaced the last, the rival may be that. And a pool that has taken one of
+        // its own has either that, or a dearer one, which is mined no later.
+        offer.is_outbid = is_pooled
+            && is_underpriced
+            && self.taken != Some(offer.nonce)
+            && last.is_none_or(|it| offer.price.replaces(it.price));
         if is_pooled || is_underpriced {
             self.offer = Some(offer);
             self.tell(Progress::Rejected(reason.clone()));

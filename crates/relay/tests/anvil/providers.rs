@@ -270,3 +270,26 @@ async fn stray_errors_fail_no_read_of_the_bridge() {
         assert_eq!(inflows.len(), 1);
     }
 }
+
+#[tokio::test]
+async fn only_a_rival_in_the_pool_is_outbid_and_not_the_posters_own_transaction() {
+    let Some(world) = World::start().await else { return };
+    world.stop_mining().await;
+    let provider = BadProvider::before(&world.anvil, Habits::default()).await;
+    let poster = &mut world.behind(&provider).0;
+    for sends in [[Sends::Taken].as_slice(), &[Sends::CalledCheap; 10], &[Sends::Taken]].concat() {
+        provider.behave(Habits { sends, ..Habits::default() });
+        world.offer_after(3, poster, 1).await;
+    }
+    assert!(number(&world.pooled().await.unwrap()["maxPriorityFeePerGas"]) <= 3 * GWEI);
+
+    for _ in 0..3 {
+        poster.retract();
+        world.offer_after(1, poster, 1).await;
+    }
+    let rival = &mut world.poster();
+    for _ in 0..12 {
+        world.offer_after(3, rival, 2).await;
+    }
+    assert_eq!(world.pooled().await.unwrap()["input"], "0x02");
+}
