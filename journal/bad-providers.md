@@ -24,7 +24,8 @@ So there is one reader of events. It goes backwards, which is the way that the c
 | A refusal that is not about price, with nothing in the pool | Nothing. The look fails |
 | The transaction was taken, or something is in the pool, and three blocks pass | A quarter more, up to three times the going tip. The provider may have lost it |
 | "Underpriced", with nothing in the pool | The same, and the look fails |
-| "Underpriced", with a pending nonce, for an offer that would have replaced our last | A quarter more, up to the cap. That is a rival |
+| "Underpriced", with a pending nonce, for an offer that would have replaced our last, and the node has taken none of ours | A quarter more, up to the cap. That is a rival |
+| The caller retracts the offer | A quarter more, at once |
 | The base fee has passed the offer | The going fee, with the quarter more that a replacement needs |
 
 A first design raised on every "underpriced". But at the bound, our own transaction is the one in the pool, so the poster would have outbid itself up to the cap.
@@ -33,7 +34,8 @@ The pending nonce also spares us each client's words for "already known".
 ## Who repeats what?
 
 Alloy's layer repeats one request while the provider is busy: HTTP 429 and 5xx, the codes of rate limits, and broken connections. Its own policy would also repeat Infura's
-"more than 10000 results", which shares a code with the rate limit, and "header not found", which after a reorg never passes. Any other failure repeats the whole read at a new block, within the user's patience.
+"more than 10000 results", which shares a code with the rate limit, and "header not found", which after a reorg never passes. Any other error with a general code is repeated at once, four times at most. A transaction is repeated only by its poster.
+A failure that is left repeats the whole read at a new block, within the user's patience.
 
 Providers share no code for a range of logs that is too wide. So the width halves at any failure, and grows by an eighth at each success. With only the halving, stray errors would shrink it to one block for good.
 

@@ -4,8 +4,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use coppice_ethereum::{
-    BridgeReader, Deposited, Error, LocalChain, Poster, Progress, RollupHead, RollupReader,
-    deploy_rollup, deploy_test_token, deposit, token_decimals,
+    BridgeReader, Deposited, Error, LocalChain, Observer, Poster, Progress, RollupHead,
+    RollupReader, Transaction, deploy_rollup, deploy_test_token, deposit, token_decimals,
 };
 use coppice_market::{Amount, BridgeContract};
 use coppice_proof::{Depth, Profile, Sequence, Settings, State};
@@ -48,6 +48,15 @@ impl World {
             }
         };
         tokio::select! { result = work => result, never = mining => never }
+    }
+
+    /// Offers a transfer with this `input`, after so many `blocks` that have no room for one.
+    async fn offer_after(&self, blocks: u64, poster: &mut Poster, input: u8) {
+        self.anvil.request("evm_setBlockGasLimit", json!(["0x61a8"])).await.unwrap();
+        self.anvil.mine(blocks).await.unwrap();
+        self.anvil.request("evm_setBlockGasLimit", json!(["0x1c9c380"])).await.unwrap();
+        let at = poster.latest().await.unwrap();
+        poster.offer(&Transaction::new(Some(poster.sender()), vec![input]), at).await.unwrap();
     }
 
     /// The transaction that the owner has in the pool.
@@ -209,4 +218,78 @@ async fn a_rollup_on_a_bridge_is_read_without_any_revert() {
         BridgeContract { address: contract, ..world.bridge.contract() },
     );
     assert!(matches!(wrong.state(at).await, Err(Error::WrongContract(_))));
+}
+
+#[tokio::test]
+async fn a_transaction_that_a_busy_provider_turns_away_goes_back_to_its_caller() {
+    let Some(world) = World::start().await else { return };
+    world.stop_mining().await;
+    let provider = BadProvider::before(&world.anvil, Habits::default()).await;
+    let poster = &mut world.behind(&provider).0;
+    let (wanted, at) =
+        (Transaction::new(Some(poster.sender()), vec![1]), poster.latest().await.unwrap());
+    let draft = poster.draft(&wanted, at).await.unwrap().unwrap();
+    assert!(!poster.has_offer());
+
+    let asked = provider.asked("");
+    provider.behave(Habits { rate: Some(0), ..Habits::default() });
+    let draft = poster.hand_over(draft).await.unwrap().expect("it may be wanted no longer");
+    assert_eq!((provider.asked(""), provider.asked("eth_sendRaw")), (asked + 1, 1));
+
+    provider.behave(Habits::default());
+    assert!(poster.hand_over(draft).await.unwrap().is_none());
+    assert_eq!(world.pooled().await.unwrap()["input"], "0x01");
+}
+
+#[tokio::test]
+async fn a_retracted_transaction_is_replaced_at_once_however_long_it_has_waited() {
+    let Some(world) = World::start().await else { return };
+    world.stop_mining().await;
+    let poster = &mut world.poster();
+    let nonce = poster.next_nonce().await;
+    // A wish that only changes, as a growing settlement does, raises the tip no further than waiting.
+    for input in 1..=10 {
+        world.offer_after(3, poster, input).await;
+    }
+    assert!(number(&world.pooled().await.unwrap()["maxPriorityFeePerGas"]) <= 3 * GWEI);
+    poster.retract();
+    world.offer_after(1, poster, 0xff).await;
+    assert_eq!(world.pooled().await.unwrap()["input"], "0xff");
+    assert_eq!(poster.next_nonce().await, nonce, "nothing was mined");
+}
+
+#[tokio::test]
+async fn stray_errors_fail_no_read_of_the_bridge() {
+    let Some(world) = World::start().await else { return };
+    world.deposit(world.owner.address(), 70).await;
+    let habits = Habits { fails_every: Some(3), ..Habits::default() };
+    let provider = BadProvider::before(&world.anvil, habits).await;
+    let observer = Observer::new(provider.url(), world.bridge.contract()).unwrap();
+    for _ in 0..2 {
+        let (_, inflows) = observer.finalized(0, true).await.unwrap().unwrap();
+        assert_eq!(inflows.len(), 1);
+    }
+}
+
+#[tokio::test]
+async fn only_a_rival_in_the_pool_is_outbid_and_not_the_posters_own_transaction() {
+    let Some(world) = World::start().await else { return };
+    world.stop_mining().await;
+    let provider = BadProvider::before(&world.anvil, Habits::default()).await;
+    let poster = &mut world.behind(&provider).0;
+    for sends in [[Sends::Taken].as_slice(), &[Sends::CalledCheap; 10], &[Sends::Taken]].concat() {
+        provider.behave(Habits { sends, ..Habits::default() });
+        world.offer_after(3, poster, 1).await;
+    }
+    assert!(number(&world.pooled().await.unwrap()["maxPriorityFeePerGas"]) <= 3 * GWEI);
+
+    for _ in 0..3 {
+        poster.retract();
+        world.offer_after(1, poster, 1).await;
+    }
+    let rival = &mut world.poster();
+    for _ in 0..12 {
+        world.offer_after(3, rival, 2).await;
+    }
+    assert_eq!(world.pooled().await.unwrap()["input"], "0x02");
 }
