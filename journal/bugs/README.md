@@ -6,6 +6,9 @@ The outside cases that they name were scripts for real processes. Commit `388aef
 
 ## Lost data, and damage that lasts
 
+- [The settler sent orphans after a provider's outage](orphans-sent-after-an-outage.md)
+- [A stale settlement was never withdrawn](stale-settlement-stays.md)
+- [Refused replacements raised the tip](poster-outbids-itself.md)
 - [A backup whose log was cut short by one bad bit was called whole](backup-with-a-cut-log.md)
 - [A rollback to too old a backup spoilt the right one](rollback-to-before-the-sheet.md)
 - [A backup to a slow disk lacked the data of accepted batches](backup-to-a-slow-disk.md)
@@ -220,6 +223,7 @@ The outside cases that they name were scripts for real processes. Commit `388aef
 
 ## Crashes, hangs, and resources that anybody could use up
 
+- [Stray errors kept deposits from being credited](stray-errors-stop-deposits.md)
 - [With every history store out, a number that is used again needs its epoch](store-outage-stops-a-replacement.md)
 - [A command whose sends are all refused as underpriced waits for ever](underpriced-for-ever.md)
 - [A backend whose executions hang is never restarted](stuck-execution-never-mended.md)
