@@ -61,3 +61,9 @@ With gateways in even use, in simulated time, a burst of 1,023 jobs takes 65 s. 
 The guess had been that the estimate was too low. It was too high: a slow push is widened to every member, and the lines then carried up to twice the bytes. The margin is thin.
 
 A flood of the CPU gets the same fair turns, which only a test of the market shows.
+
+## The test of a burst passes by its seed
+
+`a_burst_on_thin_lines_causes_no_election_and_few_races_and_delays_only_its_sender` failed once [the time could be in doubt](time-in-doubt.md). We guessed that doubts or held verdicts had made the lines fuller, and were wrong.
+With four seeds of the runtime, one had an election in each of four builds: with both changes, with either, and with neither. The only doubt before the election was at the network's first reading, and it merely changed the run.
+A network that has no time yet now has no doubt, so the test's own seed passes again. The fault is older, and is open: about one such burst in four has an election.
