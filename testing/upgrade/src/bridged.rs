@@ -16,7 +16,7 @@ use serde_json::{Value, json};
 
 use crate::case::PREVIOUS;
 use crate::network::{Node, edit};
-use crate::terminal::{Terminal, wait_for};
+use crate::terminal::{Terminal, spawn_briefly, wait_for};
 use crate::trio::{Setup, wait_until_serving};
 
 const BLOCK_TIME: Duration = Duration::from_millis(200);
@@ -25,7 +25,7 @@ const SECONDS_PER_BLOCK: u64 = 180;
 const DEPOSIT: u64 = 90_000_000;
 const CASH_OUT: u64 = 700_000;
 /// Its proofs are long enough to go to workers.
-const REGISTER: &str = "rollup register egret --depth 2 --leaf-work 6s --merge-work 100ms --window 1h --proof-bytes 10000";
+const REGISTER: &str = "rollup register egret --depth 2 --leaf-work 1s --merge-work 100ms --window 1h --proof-bytes 10000";
 const SUBMIT: &str = "batch submit --rollup egret batch.txt";
 
 pub(crate) async fn play(setup: &Setup<'_>) -> Result<()> {
@@ -125,9 +125,12 @@ async fn pause_under_a_span(
         let mut assignments = view().await?.assignments.into_iter();
         anyhow::Ok(assignments.find(|it| it.expires_at.is_some() && it.span.is_some()))
     };
+    let submit = || spawn_briefly(operator.command(&setup.founder, SUBMIT)?);
+    let mut submitting = submit()?;
     let lease = wait_for("a span that is held", async || {
-        if view().await?.assignments.is_empty() {
-            operator.run(&setup.founder, SUBMIT).await?;
+        // A span can be proved before its command has ended, so nothing waits for that.
+        if submitting.try_wait()?.is_some() && view().await?.assignments.is_empty() {
+            submitting = submit()?;
         }
         let Some(seen) = held().await? else { return Ok(None) };
         daemon.signal(Signal::SIGSTOP);

@@ -1,7 +1,7 @@
 //! Two members move after the switch, and every disk is then restored from before it. The earlier release
 //! runs those disks, so it must find the movers too. The anchors have changes that the logs lack, so it then reports a fork.
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use coppice_protocol::NodeStatus;
 use futures::future::join_all;
 use toml::Table;
@@ -54,6 +54,19 @@ pub(crate) async fn play(setup: &Setup<'_>) -> Result<()> {
         let are_joined =
             statuses.iter().all(|it| it.as_ref().is_some_and(|it| it.leader.is_some()));
         Ok((are_joined && statuses.iter().flatten().filter(reports).count() >= 2).then_some(()))
+    })
+    .await?;
+    // Such a leader calls the others itself. Without it, only the previous release can find a mover.
+    let mut running = Vec::new();
+    for mut node in nodes {
+        match node.status().await.context("a node has gone")?.version.starts_with(PREVIOUS) {
+            true => running.push(node),
+            false => node.stop().await?,
+        }
+    }
+    wait_for("a leader that runs the previous release", async || {
+        let statuses = join_all(running.iter().map(Node::status)).await;
+        Ok(statuses.into_iter().flatten().find(|it| it.leader == Some(it.coordinator)))
     })
     .await?;
     narrator.say("passed: disks from before the switch have found the members that moved after it");
