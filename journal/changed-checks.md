@@ -42,3 +42,8 @@ Each change to an existing test, judge or scenario since release 0.4.0 has a row
 | `54d3fcdd` | The simulation's check of recovery | A serving node that lacks only undecided blobs has 95 s, not 30. It must then have something written off, though that may be something else | A write-off takes a minute, as in 0.4.0 | weaker, with a real reason. No planted bug has met the extra time |
 | `54d3fcdd` | The simulation's faults | They spare the data of the member whose log a signed rollback names, until that is in force | No rollback can outlive its backup | weaker, with a real reason. If that backup is lost, the nodes wait for ever, which has no test |
 | `54d3fcdd` | The planted bug `staller-is-forgotten` | Nothing more. It names the seeds from 60000000 | Those from 0 do not check stakes, and missed it | as strict |
+| `c6ba3c29` | The upgrade's `lone` case: the change under way is a replacement, and no longer an addition | Nothing. The refusal, the cancellation and the serial are checked as before | A sole member of 0.4 cannot grow | as strict |
+| `c6ba3c29` | The upgrade's `doubts` and `older` cases name `--system stand-in` | Nothing. No assertion changed | 0.4 has another default proof system | as strict |
+| `c6ba3c29` | The upgrade's `moved` case: none serves, all know a leader, and two report a fork under the previous release. Before, all three served under it | A previous release that cannot find the movers, which is the case's point: the leader may stay on the latest release and call the other two itself | 0.4 rightly reports a fork, so the old check was wrong. To be as strict, then stop any node still on the latest release, and require a leader that runs the previous one | weaker: put it back. `e9717e98` does as the reader advised, and has not been read itself |
+| `3cd2e2b1`, `c1de5dc8` | The mutant `lacks-the-latest-sheet` | Tests that miss a market which only lacks the sheet. The mutant now also lets one serve whose sheet differs while its pending sheet is unsure, so it may be caught for that alone | The old line is gone. `3cd2e2b1` planted the old bug exactly, but its text occurs twice. At the new place, give `None` only for `ChainComparison::Ahead`, and else `judge(false).await` | weaker: put it back. `e9717e98` does as the reader advised, and has not been read itself |
+| `72de30ca` | `a_burst_on_thin_lines_causes_no_election…`, whose seed, load and limits are unchanged | Nothing new, but its pass is luck: one seed in four has an election, with or without doubts | The product's change stands on its own, but only deals the run anew and fixes no election. The known issues say so. A failing seed, marked as expected to fail, is still owed | as strict |
