@@ -83,7 +83,7 @@ fn target(seconds: u64) -> Scenario {
 
 /// The region is lost after 40 s, for the four minutes that it was on separate machines.
 static OUTAGE: LazyLock<Report> = LazyLock::new(|| {
-    let mut scenario = target(200);
+    let mut scenario = target(280);
     for fault in &mut scenario.faults {
         (fault.at, fault.duration) = (Duration::from_secs(40), Duration::from_secs(240));
     }
