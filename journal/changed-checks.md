@@ -47,3 +47,4 @@ Each change to an existing test, judge or scenario since release 0.4.0 has a row
 | `c6ba3c29` | The upgrade's `moved` case: none serves, all know a leader, and two report a fork under the previous release. Before, all three served under it | A previous release that cannot find the movers, which is the case's point: the leader may stay on the latest release and call the other two itself | 0.4 rightly reports a fork, so the old check was wrong. To be as strict, then stop any node still on the latest release, and require a leader that runs the previous one | weaker: put it back. `e9717e98` does as the reader advised, and has not been read itself |
 | `3cd2e2b1`, `c1de5dc8` | The mutant `lacks-the-latest-sheet` | Tests that miss a market which only lacks the sheet. The mutant now also lets one serve whose sheet differs while its pending sheet is unsure, so it may be caught for that alone | The old line is gone. `3cd2e2b1` planted the old bug exactly, but its text occurs twice. At the new place, give `None` only for `ChainComparison::Ahead`, and else `judge(false).await` | weaker: put it back. `e9717e98` does as the reader advised, and has not been read itself |
 | `72de30ca` | `a_burst_on_thin_lines_causes_no_election…`, whose seed, load and limits are unchanged | Nothing new, but its pass is luck: one seed in four has an election, with or without doubts | The product's change stands on its own, but only deals the run anew and fixes no election. The known issues say so. A failing seed, marked as expected to fail, is still owed | as strict |
+| `87ed0dc1` | The simulated target is loaded for 280 s, all of its outage, and not for 200 s | The load is heavier, but the test of `giant` is expected to fail, so the change keeps it green | At 200 s it had stopped failing. At 280 s `coppice sim` has 56% of `giant` on time. The test itself was not run again | not read yet |

@@ -582,3 +582,4 @@ The outside cases that they name were scripts for real processes. Commit `388aef
 - [Formats that never change again](../frozen-formats.md)
 - [Programs, plans and witnesses](../programs-and-witnesses.md)
 - [Nine assumptions about the host: IPv6, SIGHUP, passwords, read errors and cgroups](ordinary-hosts.md)
+- [A lease that was not honoured cost no stake while the cluster grew](staller-excused-in-a-growth.md)
