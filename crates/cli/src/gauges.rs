@@ -8,13 +8,15 @@ use std::time::{Duration, Instant};
 use coppice_telemetry::{Monitored, Scrape};
 use parking_lot::Mutex;
 use serde_json::json;
+use tokio::time::sleep;
 
-use crate::failure::Outcome;
+use crate::failure::{Exit, Failure, Outcome};
 use crate::metrics;
 use crate::output::Output;
 
 /// A look that has not ended for so long counts as a failed one.
 const LONGEST_LOOK: Duration = Duration::from_mins(1);
+const START_INTERVAL: Duration = Duration::from_secs(2);
 
 /// A metric's name after the prefix, its help, and its value.
 pub(crate) type Gauge = (&'static str, &'static str, f64);
@@ -41,6 +43,21 @@ impl Gauges {
             tokio::spawn(coppice_telemetry::serve(listener, gauges.clone()));
         }
         Ok(gauges)
+    }
+
+    /// Repeats the `start` of a command while it gets no answer. Such commands wait out any outage, and
+    /// machines that boot together come up in any order.
+    pub(crate) async fn until_started<T>(
+        &self,
+        mut start: impl AsyncFnMut() -> Outcome<T>,
+    ) -> Outcome<T> {
+        loop {
+            match start().await {
+                Err(Failure { exit: Exit::Unreachable, message, .. }) => self.note(Err(message)),
+                outcome => return outcome,
+            }
+            sleep(START_INTERVAL).await;
+        }
     }
 
     /// Notes a look's result, and logs a failure unless the last look had the same.

@@ -131,7 +131,7 @@ impl Chain {
     }
 
     /// A `contract`'s events in these `blocks` whose first indexed field is among the `topics`, if any are named.
-    pub(crate) fn events<E: SolEvent>(
+    pub fn events<E: SolEvent>(
         &self,
         contract: Address,
         topics: Vec<B256>,

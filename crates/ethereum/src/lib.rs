@@ -33,6 +33,7 @@ pub use self::deposit::{Deposited, deposit, deposit_each};
 pub use self::error::Error;
 pub use self::freeze::freeze;
 pub use self::local::LocalChain;
+pub use self::logs::{Events, lacking};
 pub use self::observe::Observer;
 pub use self::payout::{PaidOut, Payment, Payout, pay_out};
 pub use self::poster::{Draft, Poster, Progress};

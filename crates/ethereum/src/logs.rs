@@ -26,7 +26,8 @@ pub(crate) struct Width(Arc<AtomicU64>);
 
 /// A contract's events of one kind, from the newest back. It asks only as far as it is read, so it needs
 /// no older logs than its reader does.
-pub(crate) struct Events<'a, E> {
+#[derive(Debug)]
+pub struct Events<'a, E> {
     node: &'a Node,
     width: &'a Width,
     filter: Filter,
@@ -55,7 +56,7 @@ impl<'a, E: SolEvent> Events<'a, E> {
     }
 
     /// The event before the last that it gave.
-    pub(crate) async fn earlier(&mut self) -> Result<Option<(E, Log)>, Error> {
+    pub async fn earlier(&mut self) -> Result<Option<(E, Log)>, Error> {
         while self.in_hand.is_empty() && !self.unread.is_empty() {
             self.ask().await?;
         }
@@ -89,7 +90,7 @@ impl<'a, E: SolEvent> Events<'a, E> {
 }
 
 /// The error for logs that must exist.
-pub(crate) fn lacking(what: impl std::fmt::Display) -> Error {
+pub fn lacking(what: impl std::fmt::Display) -> Error {
     Error::Node(format!(
         "its logs lack {what}. If that lasts, use a node that keeps all logs since the deployment"
     ))

@@ -78,13 +78,24 @@ impl Node {
     }
 }
 
-/// A node's own words go into logs and a coordinator's public status, and may repeat its `url`.
+/// A node's own words go into logs, and may repeat its `url`. Alloy takes any object with a code and a message
+/// for an error: in its proper place, as the whole answer, or as the result.
 fn without_secret(url: NodeUrl, inner: impl Transport + Clone) -> impl Transport + Clone {
     service_fn(move |request| -> TransportFut<'static> {
         let (url, mut inner) = (url.clone(), inner.clone());
         Box::pin(async move {
-            let answer = inner.call(request).await?;
-            let Some(mut error) = answer.as_error().cloned() else { return Ok(answer) };
+            let mut error = match inner.call(request).await {
+                Ok(answer) => {
+                    let error = answer.payloads().find_map(|it| match it.as_success() {
+                        Some(result) => serde_json::from_str(result.get()).ok(),
+                        None => it.as_error().cloned(),
+                    });
+                    let Some(error) = error else { return Ok(answer) };
+                    error
+                }
+                Err(RpcError::ErrorResp(error)) => error,
+                Err(other) => return Err(other),
+            };
             error.message = url.redact(&error.message).into();
             Err(RpcError::ErrorResp(error))
         })

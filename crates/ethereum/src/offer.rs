@@ -36,6 +36,8 @@ pub(crate) struct Offer {
     pub(crate) is_outbid: bool,
     /// It must not be mined, so the next has to replace it at once.
     pub(crate) is_retracted: bool,
+    /// The pool has refused it, and holds nothing under that nonce, so there is nothing to wait for.
+    pub(crate) is_unpooled: bool,
 }
 
 impl Price {
@@ -75,12 +77,14 @@ impl Going {
 
 impl Offer {
     pub(crate) fn new(nonce: u64, block: u64, price: Price) -> Self {
-        Self { nonce, block, price, is_outbid: false, is_retracted: false }
+        Self { nonce, block, price, is_outbid: false, is_retracted: false, is_unpooled: false }
     }
 
     /// Whether it may yet be mined as it is, after the block with this `number`.
     pub(crate) fn is_fresh(&self, number: u64) -> bool {
-        !self.is_retracted && number.abs_diff(self.block) < BLOCKS_BEFORE_RESEND
+        !self.is_retracted
+            && !self.is_unpooled
+            && number.abs_diff(self.block) < BLOCKS_BEFORE_RESEND
     }
 }
 

@@ -394,6 +394,7 @@ impl Poster {
             && is_underpriced
             && self.taken != Some(offer.nonce)
             && last.is_none_or(|it| offer.price.replaces(it.price));
+        offer.is_unpooled = !is_pooled;
         if is_pooled || is_underpriced {
             self.offer = Some(offer);
             self.tell(Progress::Rejected(reason.clone()));

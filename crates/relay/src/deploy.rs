@@ -2,7 +2,7 @@
 
 use coppice_client::Client;
 use coppice_ethereum::{BridgeReader, Poster, RollupHead, deploy_roster};
-use coppice_proof::{Address, RollupName, Sequence};
+use coppice_proof::{Address, Profile, RollupName, Sequence};
 
 use crate::error::Error;
 use crate::lineage::LineageReader;
@@ -36,20 +36,44 @@ pub async fn deploy_rollup(
     (name, from): (RollupName, Sequence),
     RollupParties { settler, governor, notice }: RollupParties,
 ) -> Result<Deployed, Error> {
-    let (genesis, rollup) = (client.genesis().await?, client.agreed_rollup(name).await?);
-    let first = LineageReader::default().read(client, name, from).await?.opening(from)?;
-    let profile = client.profile_in(&rollup, first.next).await?;
+    let (genesis, mut opening) = (client.genesis().await?, opening_of(client, name, from).await?);
     let chain = poster.chain().clone();
     let bridge = genesis.market().bridge.filter(|it| it.contract.chain_id == chain.id());
     let certifier = match bridge {
         Some(founding) => BridgeReader::check(chain, founding).await?.contract().address,
         None => {
             let members = client.agreed_membership().await?.present().addresses();
-            deploy_roster(poster, genesis.id(), &members, governor, notice).await?
+            let roster = deploy_roster(poster, genesis.id(), &members, governor, notice).await?;
+            opening = opening_of(client, name, from).await?;
+            roster
         }
     };
-    let head = RollupHead { next: from, ..first };
+    let (head, ref profile) = opening;
     let contract =
-        coppice_ethereum::deploy_rollup(poster, certifier, settler, (name, &profile), head);
-    Ok(Deployed { contract: contract.await?, roster: bridge.is_none().then_some(certifier) })
+        coppice_ethereum::deploy_rollup(poster, certifier, settler, (name, profile), head).await?;
+    match opening_of(client, name, from).await {
+        Ok(now) if now == opening => {
+            Ok(Deployed { contract, roster: bridge.is_none().then_some(certifier) })
+        }
+        Ok(_) | Err(Error::Mismatch(_)) => Err(Error::Mismatch(format!(
+            "the start or the terms of {name}/{from} have changed while the contract at {contract} \
+             was being finalized, so it cannot take that batch. Deploy another"
+        ))),
+        Err(error) => Err(coppice_ethereum::Error::InDoubt(format!(
+            "the contract is at {contract}, but {name}/{from} may no longer start where it does: {error}"
+        ))
+        .into()),
+    }
+}
+
+/// What a contract pins that takes no batch before `from`. Each transaction takes minutes to be finalized,
+/// and the operator may rewind meanwhile, so this is read again after each.
+async fn opening_of(
+    client: &Client,
+    name: RollupName,
+    from: Sequence,
+) -> Result<(RollupHead, Profile), Error> {
+    let rollup = client.agreed_rollup(name).await?;
+    let first = LineageReader::default().read(client, name, from).await?.opening(from)?;
+    Ok((RollupHead { next: from, ..first }, client.profile_in(&rollup, first.next).await?))
 }

@@ -1,10 +1,12 @@
 //! Deploys and calls `contracts/Settlement.sol`. What is left to do is read from the chain, so
 //! [`settle`] can be stopped and run again.
 
+use std::mem;
+
 use alloy_primitives::{B256, hex};
 use alloy_sol_types::{SolConstructor, sol};
 use anyhow::{Result, ensure};
-use coppice_ethereum::{Block, Chain, Error, Poster, Transaction};
+use coppice_ethereum::{Block, Chain, Error, Poster, Transaction, lacking};
 use coppice_guest::{Claim, Keys, leaf_commitment};
 use coppice_proof::Address;
 
@@ -55,6 +57,7 @@ pub async fn deploy(poster: &mut Poster, verifier: &[u8], first: &ProvedBatch) -
 }
 
 /// Settles those of the `batches` that the contract has not passed, and returns its finalized state.
+/// It fails if the contract has passed over one of them.
 pub async fn settle(
     poster: &mut Poster,
     contract: Address,
@@ -88,9 +91,41 @@ pub async fn settle(
         let finalized = poster.finish(|at| wanted(chain, contract, &steps, at)).await?;
         let settled = chain.read(contract, Settlement::progressCall {}, finalized).await?;
         if steps.iter().all(|step| step.batch.sequence < settled.next) {
+            poster.persist(|| check_settled(chain, contract, &steps, &settled, finalized)).await?;
             return Ok(settled.state);
         }
     }
+}
+
+/// The contract's `progress` shows only its last batch, and it takes any higher number. So only its logs
+/// tell an earlier batch that it has settled from one that it has passed over.
+async fn check_settled(
+    chain: &Chain,
+    contract: Address,
+    steps: &[Step],
+    progress: &Settlement::progressReturn,
+    at: Block,
+) -> Result<(), Error> {
+    let mut events = chain.events::<Settlement::Settled>(contract, Vec::new(), 0..=at.number);
+    // The number after a batch that is known to be settled, and the state after that batch.
+    let (mut known, mut are_logs_checked) = ((progress.next, progress.state), false);
+    for Step { batch, claim, .. } in steps.iter().rev() {
+        while known.0 > batch.sequence + 1 {
+            let Some((event, _)) = events.earlier().await? else { break };
+            known = (event.sequence + 1, event.state);
+            if !mem::replace(&mut are_logs_checked, true) && known.0 != progress.next {
+                return Err(lacking("the contract's last settlement"));
+            }
+        }
+        if known != (batch.sequence + 1, claim.after.into()) {
+            let cause = match known.0 > batch.sequence + 1 {
+                true => "It starts with a later batch, unless the Ethereum node lacks its logs",
+                false => "It has settled another in its place, and never undoes that",
+            };
+            return Err(Error::Refused(format!("the contract has not settled {batch}. {cause}")));
+        }
+    }
+    Ok(())
 }
 
 struct Step {
@@ -110,12 +145,7 @@ async fn wanted(
         chain.read(contract, Settlement::progressCall {}, at).await?;
     let Some(Step { batch, claim, call }) = steps.iter().find(|it| it.batch.sequence >= next)
     else {
-        return match steps.last().filter(|it| it.batch.sequence + 1 == next) {
-            Some(Step { batch, claim, .. }) if state != claim.after => {
-                Err(Error::Refused(format!("another batch is settled as {batch}")))
-            }
-            _ => Ok(None),
-        };
+        return Ok(None);
     };
     // The contract would refuse it too, but only after its data has been paid for.
     if state != claim.before {

@@ -91,11 +91,13 @@ impl BridgeOptions {
             Some(address) => {
                 Ok(BridgeReader::at(self.ethereum.connect(None).await?, address).await?)
             }
-            None => self.ethereum.bridge_of(&self.network.client()?).await.map_err(|failure| {
-                let advice =
-                    "With --bridge ADDRESS this needs no coordinator. The genesis file has it.";
-                failure.if_code("unreachable", advice)
-            }),
+            None => self.ethereum.bridge_of(&self.network.client_that_stays()?).await.map_err(
+                |failure| {
+                    let advice =
+                        "With --bridge ADDRESS this needs no coordinator. The genesis file has it.";
+                    failure.if_code("unreachable", advice)
+                },
+            ),
         }
     }
 }

@@ -113,7 +113,7 @@ impl NetworkOptions {
         env::var_os("COPPICE_HOME").map_or_else(usual_home, PathBuf::from)
     }
 
-    /// Only for a command that sees to changes of members by itself.
+    /// Only for one question, or for a command that sees to changes of members by itself.
     pub(crate) fn client_that_stays(&self) -> Outcome<Client> {
         static CHECK: Once = Once::new();
         CHECK.call_once(|| self.warn_if_dev_is_absent());

@@ -285,6 +285,43 @@ fn a_settlement_that_waits_in_the_pool_is_withdrawn_after_a_rewind() {
 }
 
 #[test]
+fn a_rewind_during_a_deployment_is_followed_or_fails_it() {
+    let Some(anvil) = Anvil::start() else { return };
+    let network = Network::start(1);
+    let (operator, _prover) = (operator(&anvil, &network, "kestrel"), network.prover());
+    let submit = "coppice batch submit batch.txt --wait";
+    operator.run(&format!("{submit} && {submit}"));
+    let sender = operator.run("coppice wallet address");
+    let sent = |at| number(&anvil.request("eth_getTransactionCount", json!([sender, at])));
+    // The roster is the first transaction, and the contract the second.
+    let rewind_during = |transaction: u64, rewind: &str| {
+        anvil.request("evm_setIntervalMining", json!([0]));
+        let nonce = sent("latest");
+        let deploying = operator.start("coppice rollup deploy kestrel --from 2");
+        eventually("the transaction is sent", || {
+            let pending = sent("pending");
+            if pending > nonce && pending < nonce + transaction {
+                anvil.request("evm_mine", json!([]));
+            }
+            pending == nonce + transaction
+        });
+        operator
+            .run(&format!("echo {rewind} | coppice batch submit - --wait --rewind-to {rewind}"));
+        anvil.request("evm_setIntervalMining", json!([1]));
+        deploying
+    };
+
+    let said = rewind_during(1, "0").read_until("The contract of kestrel is at ").pop().unwrap();
+    let contract = said.split(' ').find(|word| word.starts_with("0x")).unwrap();
+    operator.run(&format!("coppice rollup settle kestrel --contract {contract}"));
+    assert_eq!(anvil.settled(contract), [2]);
+
+    let mut overtaken = rewind_during(2, "start");
+    assert_eq!(overtaken.end(), Some(REFUSED));
+    assert!(overtaken.log().contains("Deploy another"), "{}", overtaken.log());
+}
+
+#[test]
 fn a_wrong_contract_wallet_or_node_is_named_and_costs_nothing() {
     let Some(anvil) = Anvil::start() else { return };
     let (network, other) = (Network::start(1), Network::start(1));

@@ -142,3 +142,23 @@ async fn a_node_that_repeats_the_secret_in_its_url_is_not_quoted_on_it() {
     let (connected, _stream) = tokio::join!(Chain::connect(&url, None), refuse);
     assert_eq!(connected.unwrap_err(), Error::Node("bad key: ***, /v2/***?key=***".into()));
 }
+
+#[tokio::test]
+async fn the_secret_is_left_out_of_an_error_wherever_in_its_answer_a_node_puts_that() {
+    let node = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let url = format!("http://{}/v2/secret1", node.local_addr().unwrap()).parse().unwrap();
+    let error = r#"{"code":-32002,"message":"bad key secret1"}"#;
+    let as_result = format!(r#"{{"jsonrpc":"2.0","id":0,"result":{error}}}"#);
+    let in_a_batch = format!(r#"[{{"jsonrpc":"2.0","id":0,"error":{error}}}]"#);
+    for body in [error, &as_result, &in_a_batch] {
+        let refuse = async {
+            let (mut stream, _) = node.accept().await.unwrap();
+            _ = stream.read(&mut [0; 4096]).await;
+            let answer = format!("HTTP/1.1 200 OK\r\ncontent-length: {}\r\n\r\n{body}", body.len());
+            stream.write_all(answer.as_bytes()).await.unwrap();
+            stream
+        };
+        let (connected, _stream) = tokio::join!(Chain::connect(&url, None), refuse);
+        assert_eq!(connected.unwrap_err(), Error::Node("bad key ***".into()), "{body}");
+    }
+}

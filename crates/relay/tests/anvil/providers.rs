@@ -293,3 +293,23 @@ async fn only_a_rival_in_the_pool_is_outbid_and_not_the_posters_own_transaction(
     }
     assert_eq!(world.pooled().await.unwrap()["input"], "0x02");
 }
+
+#[tokio::test]
+async fn no_look_succeeds_while_every_transaction_is_called_underpriced() {
+    let Some(world) = World::start().await else { return };
+    world.stop_mining().await;
+    let habits = Habits { sends: Sends::CalledCheap, ..Habits::default() };
+    let provider = BadProvider::before(&world.anvil, habits).await;
+    let poster = &mut world.behind(&provider).0;
+    let wanted = Transaction::new(Some(poster.sender()), vec![1]);
+    // One that did would renew the poster's patience.
+    for _ in 0..12 {
+        let at = poster.latest().await.unwrap();
+        assert!(poster.offer(&wanted, at).await.unwrap_err().is_transient());
+    }
+    provider.behave(Habits::default());
+    let at = poster.latest().await.unwrap();
+    poster.offer(&wanted, at).await.unwrap();
+    let tip = number(&world.pooled().await.unwrap()["maxPriorityFeePerGas"]);
+    assert!((2 * GWEI..=3 * GWEI).contains(&tip), "{tip} wei");
+}

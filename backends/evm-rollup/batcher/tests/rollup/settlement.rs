@@ -147,6 +147,31 @@ fn the_commands_settle_batches_once_and_in_order() {
 }
 
 #[test]
+fn settle_fails_for_a_batch_that_the_contract_has_passed_over() {
+    let (ethereum, [(first, _), (second, call)]) = (Ethereum::start("31337"), [0, 1].map(recorded));
+    // It deploys the code STOP, which accepts every call.
+    fs::write(ethereum.path("Verifier.hex"), "60016000f3").unwrap();
+    // Another batch takes the place of evm/1, under its number or a later one, and more follow.
+    for numbers in [[1, 2], [2, 3]] {
+        let contract = ethereum.deploy(&first);
+        let settle = |files: &str| ethereum.run(&format!("settle --contract {contract} {files}"));
+        settle("evm-0.batch").unwrap();
+        ethereum.publish(contract, &second.leaves);
+        for sequence in numbers {
+            let mut other = call.clone();
+            (other.batch.sequence, other.batch.stateAfter) = (sequence, B256::repeat_byte(7));
+            ethereum.send(contract, &other);
+        }
+        assert_eq!(settle("evm-0.batch"), Ok(B256::repeat_byte(7).to_string()));
+        assert_fails(settle("evm-1.batch"), "has not settled evm/1");
+        assert_fails(settle("evm-0.batch evm-1.batch"), "has not settled evm/1");
+    }
+    let later = ethereum.deploy(&second);
+    let settle = ethereum.run(&format!("settle --contract {later} evm-0.batch evm-1.batch"));
+    assert_fails(settle, "has not settled evm/0");
+}
+
+#[test]
 fn the_contract_takes_published_batches_from_its_sequencer_once_and_in_order() {
     let ethereum = Ethereum::start("31337");
     let [(first, settle_first), (second, settle_second)] = [0, 1].map(recorded);

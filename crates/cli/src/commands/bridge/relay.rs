@@ -15,7 +15,7 @@ use crate::runtime::{StopSignals, ignore_hangups};
 const EXAMPLES: &str = "\
 Without a relay nothing can be claimed, and after the bridge's timeout anybody may freeze it. So at least
 two founders should run one. Its wallet only pays for gas, and must send nothing else. It keeps no
-file, and once started waits out any outage.
+file, and waits out any outage.
 deploy/prometheus/bridge-alerts.yml has rules for its metrics.
 
 Example:
@@ -41,11 +41,14 @@ pub(crate) async fn run(arguments: Arguments, output: Output) -> Outcome {
     let Arguments { metrics_listen, keystore, ethereum, gas, network } = arguments;
     ignore_hangups()?;
     let (key, client) = (keystore.unlock()?, network.lasting_client()?);
-    let bridge = ethereum.bridge_of(&client).await?;
-    let (address, sender) = (bridge.contract().address, key.address());
-    let poster = gas.poster(bridge.chain(), key, output);
     let (gauges, mut signals) =
         (Gauges::serve("coppice_relay", metrics_listen, output).await?, StopSignals::listen()?);
+    let bridge = tokio::select! {
+        () = signals.next() => return Ok(()),
+        bridge = gauges.until_started(async || ethereum.bridge_of(&client).await) => bridge?,
+    };
+    let (address, sender) = (bridge.contract().address, key.address());
+    let poster = gas.poster(bridge.chain(), key, output);
     let text = format!("Relaying to the bridge at {address}, with the ether of {sender}.");
     output.print_event(&json!({ "bridge": address, "sender": sender }), text);
     let mut told = None;

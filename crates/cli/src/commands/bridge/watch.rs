@@ -43,17 +43,14 @@ pub(crate) struct Arguments {
 
 pub(crate) async fn run(arguments: Arguments, output: Output) -> Outcome {
     let Arguments { once, metrics_listen, mut bridge } = arguments;
-    let reader = bridge.reader().await?;
-    let network = reader.network(reader.chain().latest().await?).await?;
-    bridge.network.fall_back_on(&[], Some(NetworkId(network)));
-    let mut watcher = Watcher::new(bridge.network.lasting_client()?, reader);
     if once {
-        return conclude(&watcher.step().await?, output);
+        return conclude(&start(&mut bridge).await?.step().await?, output);
     }
     ignore_hangups()?;
     let (gauges, mut signals) =
         (Gauges::serve("coppice_watcher", metrics_listen, output).await?, StopSignals::listen()?);
     let watch = async {
+        let mut watcher = gauges.until_started(async || start(&mut bridge).await).await?;
         let mut said = String::new();
         loop {
             gauges.note(watcher.step().await.map(|findings| {
@@ -69,8 +66,15 @@ pub(crate) async fn run(arguments: Arguments, output: Output) -> Outcome {
     };
     tokio::select! {
         () = signals.next() => Ok(()),
-        never = watch => never,
+        failure = watch => failure,
     }
+}
+
+async fn start(bridge: &mut BridgeOptions) -> Outcome<Watcher> {
+    let reader = bridge.reader().await?;
+    let network = reader.network(reader.chain().latest().await?).await?;
+    bridge.network.fall_back_on(&[], Some(NetworkId(network)));
+    Ok(Watcher::new(bridge.network.lasting_client()?, reader))
 }
 
 fn conclude(findings: &Findings, output: Output) -> Outcome {

@@ -60,14 +60,18 @@ pub(crate) async fn run(arguments: Arguments, output: Output) -> Outcome {
         gas,
         network,
     } = arguments;
-    let (client, chain) = (network.lasting_client()?, ethereum.connect(None).await?);
-    let poster = gas.poster(&chain, keystore.unlock()?, output).with_patience(network.patience());
-    let settler = Settler::new(client.clone(), poster, name, contract).await?;
+    let (client, key) = (network.lasting_client()?, keystore.unlock()?);
+    let start = async || -> Outcome<Settler> {
+        let poster = gas.poster(&ethereum.connect(None).await?, key.clone(), output);
+        let poster = poster.with_patience(network.patience());
+        Ok(Settler::new(client.clone(), poster, name, contract).await?)
+    };
     let line = |Settled { sequence, block }| -> (Value, String) {
         let batch = format!("{name}/{sequence}");
         (json!({ "batch": batch, "block": block }), format!("{batch} settled in block {block}"))
     };
     if !follow {
+        let settler = start().await?;
         let asked = through.map_or(u64::MAX, |last| last.saturating_add(1));
         let (end, mut count) = (client.rollup(name).await?.next_final.min(Sequence(asked)), 0);
         let tell = |settled| {
@@ -87,6 +91,10 @@ pub(crate) async fn run(arguments: Arguments, output: Output) -> Outcome {
     ignore_hangups()?;
     let (gauges, mut signals) =
         (Gauges::serve("coppice_settler", metrics_listen, output).await?, StopSignals::listen()?);
+    let settler = tokio::select! {
+        () = signals.next() => return Ok(()),
+        settler = gauges.until_started(start) => settler?,
+    };
     let following = settler.follow(|step| {
         gauges.note(step.map(|SettlerStep { settled, waiting }| {
             settled.into_iter().map(line).for_each(|(data, text)| output.print_event(&data, text));

@@ -4,6 +4,7 @@ mod endings;
 mod founding;
 mod network;
 mod replacing;
+mod starts;
 mod story;
 mod theft;
 mod wrong_backup;
