@@ -57,7 +57,7 @@ If every machine is restored, no peer knows better: the network looks as if it h
 | doubt | what shows it |
 |---|---|
 | The disk has *expired* | The node's last reading in its log is over an hour old, or over 10 s ahead of its clock. A running node that has had no leader for an hour goes through the gate again |
-| Its files are copies | The *stamp*, a note beside the trust anchor, names its own inode and that of the log's folder |
+| Its files are copies | The *stamp*, a note beside the trust anchor, names its own inode, that of the log's folder, and [since 0.5.0](bugs/copied-files-not-seen.md) the log's end |
 | The disk is old, and nobody has shown it a later era | The watermark, or a peer's observation |
 
 A node in doubt neither serves nor executes an earlier release until it has an *assurance*. Either of these will do:

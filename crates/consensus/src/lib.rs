@@ -53,8 +53,8 @@ pub use bundler::Haste;
 pub use config::Config;
 pub use configuration::Configuration;
 pub use disk::{
-    Disk, Headroom, SimulatedDisk, SimulatedMemory, WatermarkPlace, allocated_ahead, read_snapshot,
-    sweep_watermarks,
+    Disk, Headroom, SimulatedDisk, SimulatedMemory, WatermarkPlace, allocated_ahead, log_files,
+    read_snapshot, sweep_watermarks,
 };
 pub use error::{BoxError, Fatal, Unavailable};
 pub use fork::Fork;

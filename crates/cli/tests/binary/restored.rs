@@ -77,7 +77,10 @@ fn a_sole_member_needs_its_operator_after_a_reboot_and_for_a_copy_of_its_data() 
     let mut network = Network::start(1);
     let node = format!("coppice node {} --watermark false", flags(0));
     network.nodes[0].stop(Signal::SIGKILL);
-    network.founder.run("cp -r data-0 backup && rm data-0.anchor.seal");
+    // A new file breaks the anchor's stamp, as a reboot does.
+    network
+        .founder
+        .run("cp -r data-0 backup && cp data-0.anchor.toml new && mv new data-0.anchor.toml");
     let resume_once = |network: &Network, why: &str| {
         eventually("the status says why it waits", || {
             let said = network.founder.attempt("coppice status --timeout 2s").stdout;
@@ -96,6 +99,47 @@ fn a_sole_member_needs_its_operator_after_a_reboot_and_for_a_copy_of_its_data() 
     network.nodes[0] = network.founder.start(&node);
     resume_once(&network, "its files are copies");
     network.founder.run("coppice status --wait");
+}
+
+#[test]
+fn a_network_whose_files_are_restored_in_place_or_without_their_stamps_waits_for_its_operators() {
+    let mut network = Network::start(3);
+    let (user, other) = (network.newcomer(), network.newcomer());
+    let pay = format!("coppice wallet transfer {} 1", other.run("coppice wallet address"));
+    let restart = |network: &mut Network, steps: &str| {
+        network.nodes.iter_mut().for_each(|node| _ = node.stop(Signal::SIGKILL));
+        network.founder.run(&format!("for n in 0 1 2; do {steps} || exit; done"));
+        let start = |node| format!("coppice node {} --watermark false", flags(node));
+        network.nodes = Vec::from_iter((0..3).map(|node| network.founder.start(&start(node))));
+    };
+    for restore in [
+        "find data-$n -type f -delete && cp -a copy-$n/data-$n .",
+        "cp -a copy-$n/data-$n . && (cd data-$n; find . -type f | while read file; do \
+         test -e ../copy-$n/data-$n/$file || rm $file; done)",
+        "rm -r data-$n* && cp -a copy-$n/* . && rm data-$n.anchor.seal",
+    ] {
+        restart(&mut network, "rm -rf copy-$n && mkdir copy-$n && cp -a data-$n* copy-$n");
+        network.founder.run("coppice status --wait");
+        user.run(&pay);
+        for node in 0..3 {
+            let stamp = || network.founder.read(&format!("data-{node}.anchor.seal"));
+            // The first may have been under way during the payment.
+            for _ in 0..2 {
+                let last = stamp();
+                eventually("the stamp is renewed", || stamp() != last);
+            }
+        }
+        restart(&mut network, restore);
+        for node in &network.nodes {
+            eventually("the node doubts its disk", || node.log().contains("its files are copies"));
+        }
+        (0..3).for_each(|node| {
+            network.founder.run(&format!("coppice coordinator resume {}", flags(node)));
+        });
+        network.founder.run("coppice status --wait");
+        network.founder.run("until test $(cat data-?.anchor.seal | wc -l) = 9; do sleep 0.1; done");
+        user.run("coppice coordinator accept-rollback");
+    }
 }
 
 #[test]

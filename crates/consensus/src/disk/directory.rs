@@ -13,7 +13,7 @@
 
 use std::fs;
 use std::io::{self, ErrorKind};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -23,7 +23,7 @@ use coppice_disk::{
 
 use super::observations_file::ObservationsFile;
 use super::snapshot_file::SnapshotFile;
-use super::torn_tail::LockedLog;
+use super::torn_tail::{LockedLog, files_in};
 use super::write_ahead_log::WriteAheadLog;
 use super::{Disk, Headroom, LogStore, Summary};
 use crate::Fatal;
@@ -105,6 +105,15 @@ pub fn read_snapshot(directory: &Path) -> io::Result<Option<Bytes>> {
     match (SnapshotFile { path, headroom: Arc::new(()) }).read() {
         Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
         read => Ok(Some(read?.state)),
+    }
+}
+
+/// The files of the log in a replica's `directory`, oldest first, which is also the order of their names.
+/// Only the last grows. It takes no lock, so the replica may be running.
+pub fn log_files(directory: &Path) -> io::Result<Vec<PathBuf>> {
+    match files_in(&directory.join(FORMAT).join("log")) {
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(Vec::new()),
+        files => files,
     }
 }
 

@@ -21,7 +21,7 @@ use std::sync::Arc;
 
 use openraft::{EntryPayload, Membership};
 
-pub use self::directory::read_snapshot;
+pub use self::directory::{log_files, read_snapshot};
 pub use self::headroom::{Headroom, allocated_ahead};
 pub use self::simulated::{SimulatedDisk, SimulatedMemory};
 pub(crate) use self::store::{

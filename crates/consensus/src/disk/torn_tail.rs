@@ -30,12 +30,17 @@ pub(super) struct LockedLog {
 impl LockedLog {
     pub(super) fn at(directory: &Path) -> io::Result<Self> {
         let _lock = Dump::new(Arc::new(Config::new(directory.display())))?;
-        let paths = fs::read_dir(directory)?.map(|entry| Ok(entry?.path()));
-        let mut files = paths.collect::<io::Result<Vec<_>>>()?;
-        files.retain(|path| path.extension().is_some_and(|it| it == "wal"));
-        files.sort_unstable();
-        Ok(Self { files, _lock })
+        Ok(Self { files: files_in(directory)?, _lock })
     }
+}
+
+/// Oldest first.
+pub(super) fn files_in(directory: &Path) -> io::Result<Vec<PathBuf>> {
+    let paths = fs::read_dir(directory)?.map(|entry| Ok(entry?.path()));
+    let mut files = paths.collect::<io::Result<Vec<_>>>()?;
+    files.retain(|path| path.extension().is_some_and(|it| it == "wal"));
+    files.sort_unstable();
+    Ok(files)
 }
 
 /// Rewrites the newest file, which alone can have unsynced writes, and cuts off its end if that is

@@ -33,7 +33,7 @@ pub(super) const LASTING: [&str; 8] =
 
 pub(super) struct AnchorFile {
     path: PathBuf,
-    stamp: StampFile,
+    pub(super) stamp: StampFile,
     saved: Mutex<Anchor>,
     overruled: BTreeSet<Digest>,
     promotions: Mutex<Vec<Promotion>>,

@@ -18,6 +18,9 @@ use crate::machine::disk::Ballast;
 use crate::upgrade::{PREVIOUS, RELEASED_LAYOUTS};
 use crate::{Config, Node, NodeError};
 
+/// That of release 0.4.0.
+const FIRST_STAMPED_LAYOUT: u32 = 34;
+
 /// Opens the log's part of the directory, which also locks out a second process.
 pub(super) async fn open_log(
     config: &Config,
@@ -50,6 +53,13 @@ pub(super) async fn open_log(
 
 fn owner(coordinator: Address, network: NetworkId) -> String {
     format!("coordinator {coordinator} of network {network}")
+}
+
+/// Whether the directory is of a release that keeps a stamp beside every log.
+pub(super) fn has_had_a_stamp(data_dir: &Path) -> bool {
+    let note = fs::read_to_string(data_dir.join("owner")).unwrap_or_default();
+    let layout = note.lines().nth(1).and_then(|it| it.strip_prefix("layout ")?.parse::<u32>().ok());
+    layout.is_some_and(|it| it >= FIRST_STAMPED_LAYOUT)
 }
 
 /// Notes that the directory of a running `node` has this release's layout, which shuts earlier ones out.
