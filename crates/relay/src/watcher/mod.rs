@@ -9,12 +9,16 @@
 mod testimony;
 
 use std::collections::BTreeMap;
+use std::time::{Duration, SystemTime};
 
 use coppice_client::Client;
 use coppice_ethereum::{Block, BridgeReader, BridgeState, BridgeTerms, Error};
 use coppice_market::{Amount, PublishedHoldings};
 
 pub use self::testimony::{Testimony, Witnesses, Word};
+
+/// Ethereum takes longer than this to finalize a block.
+const LEAST_FINALITY: Duration = Duration::from_mins(10);
 
 /// What one look has found.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -33,6 +37,8 @@ pub struct Findings {
     pub members: BTreeMap<String, Word>,
     /// Whether those are the contract's committee. If not, an honest member may not have been asked.
     pub knows_committee: bool,
+    /// Whether the chain may have finalized later sheets than the Ethereum node has shown.
+    pub may_lag: bool,
 }
 
 impl Findings {
@@ -46,8 +52,10 @@ impl Findings {
     /// Why the guardian must find out, though there is no proof: members run, and none has the latest
     /// sheet. A majority has signed it, so no minority's fault does this.
     pub fn unseen(&self) -> Option<String> {
-        let is_seen = self.who_says(Word::Vouches).or(self.who_says(Word::IsAhead)).is_some();
-        let (url, number) = (self.who_says(Word::Lacks)?, self.state.posted.number);
+        let (ahead, number) = (self.who_says(Word::IsAhead), self.state.posted.number);
+        // Otherwise thieves could hide a sheet from an honest member, by settling later ones on a fork.
+        let is_seen = self.vouching() > 0 || ahead.is_some() && self.may_lag;
+        let url = self.who_says(Word::Lacks).or(ahead)?;
         (!is_seen).then(|| {
             format!(
                 "no running member has seen balance sheet {number}, though the one at {url} answers"
@@ -105,13 +113,24 @@ impl<W: Witnesses> Watcher<W> {
             (self.bridge.live_state(block).await?, self.bridge.terms(block).await?);
         let held = self.bridge.held(block).await?;
         let Hearing { members, knows_committee, .. } = self.ask(state, block).await?;
-        let findings = Findings { block, state, terms, held, flaw: None, members, knows_committee };
+        let may_lag =
+            members.values().any(|it| *it == Word::IsAhead) && self.may_lag(state).await?;
+        let findings =
+            Findings { block, state, terms, held, flaw: None, members, knows_committee, may_lag };
         match self.check(state.posted.number, block).await {
             Ok(flaw) => Ok(Findings { flaw, ..findings }),
             // The members' word needs no logs, which the node may lack.
             Err(_) if findings.alarm().or(findings.unseen()).is_some() => Ok(findings),
             Err(error) => Err(error),
         }
+    }
+
+    /// The members have been asked since this `state` was read.
+    async fn may_lag(&self, state: BridgeState) -> Result<bool, Error> {
+        let latest = self.bridge.chain().latest().await?;
+        let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
+        Ok(now.saturating_sub(Duration::from_secs(latest.time)) > LEAST_FINALITY
+            || self.bridge.live_state(latest).await?.posted != state.posted)
     }
 
     async fn check(&mut self, last: u64, at: Block) -> Result<Option<String>, Error> {

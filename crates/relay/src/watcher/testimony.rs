@@ -51,7 +51,7 @@ pub enum Word {
     Denies,
     /// The member has only earlier ones. It may be cut off from an honest majority, or from thieves.
     Lacks,
-    /// The member has only later ones, so the watcher's Ethereum node lags.
+    /// The member has only later ones, so the watcher's Ethereum node lags, or the member was shown another chain.
     IsAhead,
     /// It says nothing, for this reason.
     Silent(String),
@@ -105,6 +105,8 @@ impl Testimony {
         };
         Ok(match sheets.iter().rfind(|it| it.number <= posted.number) {
             _ if sheets.iter().any(|it| it.vouches_for(posted.short_hash)) => Word::Vouches,
+            // That one names its parent.
+            None if sheets.iter().any(|it| it.number == posted.number + 1) => Word::Denies,
             None if !sheets.is_empty() => Word::IsAhead,
             _ if is_sure_of_lack => Word::Denies,
             None => Word::Silent("it does not serve".into()),

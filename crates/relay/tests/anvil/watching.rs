@@ -4,7 +4,7 @@ use coppice_ethereum::{BridgeReader, Chain, Payout, freeze};
 use coppice_market::{Amount, BalanceSheet};
 use coppice_proof::{Address, Keccak};
 use coppice_relay::Testimony::{self, Absent, Alone, Current};
-use coppice_relay::Watcher;
+use coppice_relay::{Findings, Watcher};
 use tokio::io::{AsyncReadExt, AsyncWriteExt, copy};
 use tokio::net::{TcpListener, TcpStream};
 
@@ -152,7 +152,10 @@ async fn a_member_that_is_alone_raises_an_alarm_only_if_no_cut_and_no_false_node
         (alone(&[first, second]), down(), false, true),
         (alone(&[first]), Current(vec![books.last]), false, false),
         (alone(&[first]), alone(&[second, books.last]), false, false),
-        (alone(&[first]), Current(vec![later]), false, false),
+        (alone(&[first]), Current(vec![later]), false, true),
+        (alone(&[later]), down(), false, true),
+        (alone(&[later]), Current(vec![books.last]), false, false),
+        (alone(&[BalanceSheet { number: 4, ..first }]), down(), true, false),
         (denial(1), Current(vec![books.last]), false, false),
         (down(), down(), false, false),
     ] {
@@ -162,4 +165,9 @@ async fn a_member_that_is_alone_raises_an_alarm_only_if_no_cut_and_no_false_node
         assert_eq!(found.alarm().is_some(), is_false, "{south:?} {others:?}");
         assert_eq!(found.unseen().is_some(), is_unseen, "{south:?} {others:?}");
     }
+
+    members.say(&["south"], &alone(&[first]));
+    members.say(&["east", "north"], &Current(vec![later]));
+    let found = Watcher::new(members.clone(), world.bridge.clone()).step().await.unwrap();
+    assert_eq!(Findings { may_lag: true, ..found }.unseen(), None, "its own node is behind");
 }
