@@ -21,11 +21,7 @@ impl Client {
 
     /// A page of the ledger as long as it was at some moment of the call.
     pub(crate) async fn agreed_page(&self, query: LedgerQuery) -> Result<LedgerPage, Error> {
-        let length = |mut stub: Stub| async move {
-            let answer = stub.get_market(()).await.map_err(no_answer)?;
-            Ok(decode::<MarketStatus, _>(answer.into_inner())?.supply.next_serial)
-        };
-        let end = self.agreed_count(length).await?;
+        let end = self.agreed_count(ledger_length).await?;
         let entries = self.agreed_entries(query, end).await?;
         let next = entries.last().map_or(end.max(query.from), |last| last.serial + 1);
         Ok(LedgerPage { entries, next })
@@ -72,9 +68,8 @@ impl Client {
     pub async fn agreed_ledger_length(&self) -> Result<u64, Error> {
         let greatest = &AtomicU64::new(0);
         let has_reached = |length| {
-            self.agreed(0, move |mut stub, _| async move {
-                let answer = stub.get_market(()).await.map_err(no_answer)?;
-                let named = decode::<MarketStatus, _>(answer.into_inner())?.supply.next_serial;
+            self.agreed(0, move |stub, _| async move {
+                let named = ledger_length(stub).await?;
                 greatest.fetch_max(named, Ordering::Relaxed);
                 Ok(named >= length)
             })
@@ -91,6 +86,12 @@ impl Client {
         }
         Ok(reached)
     }
+}
+
+/// One coordinator's word for how many entries there are.
+pub(crate) async fn ledger_length(mut stub: Stub) -> Result<u64, ApiError> {
+    let answer = stub.get_market(()).await.map_err(no_answer)?;
+    Ok(decode::<MarketStatus, _>(answer.into_inner())?.supply.next_serial)
 }
 
 /// One coordinator's entries. Coordinators need not cut their pages at the same places.

@@ -60,6 +60,7 @@ mod lists;
 mod lookahead;
 mod majority;
 mod membership;
+mod news;
 mod notes;
 mod operator;
 mod orders;

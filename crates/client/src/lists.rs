@@ -1,17 +1,21 @@
 //! Reads for people who are looking around: a short page at a time.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
-use coppice_market::{AtRiskPage, BatchView, LeaseRecord, OpenLease, ProverPage};
+use coppice_market::{AtRiskPage, BatchView, LeaseId, LeaseRecord, OpenLease, ProverPage};
 use coppice_proof::{BatchId, BatchQuery, RollupName};
 use coppice_protocol::{
     ApiError, AttemptPage, AttemptsQuery, BatchesQuery, Cluster, EntryPage, ProversQuery,
     RecentQuery, SlashPage, TreeUpdate, Wire,
 };
+use futures::future::try_join_all;
 
 use crate::read::{ByRecord, read};
 use crate::transport::{Stub, call, decode};
 use crate::{Client, Error};
+
+/// So many of a batch's leases are found sooner by reading all of them.
+const MANY_LEASES: usize = 8;
 
 /// The offers and leases of one batch. A span is named by its top.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -65,25 +69,59 @@ impl Client {
 
     /// The offers and leases of a batch so far, in the order of their names, as one coordinator has them.
     pub async fn leases(&self, batch: BatchId) -> Result<BatchLeases, Error> {
-        let ask = |mut stub: Stub| async move {
-            let query = tonic::Request::new(BatchQuery::from(batch).to_wire());
-            let mut updates = stub.watch_tree(query).await?.into_inner();
-            let (mut open, mut ended) = (BTreeMap::new(), BTreeMap::new());
-            loop {
-                let update = updates.message().await?;
-                let update: TreeUpdate =
-                    decode(update.ok_or_else(|| ApiError::unavailable("the stream ended"))?)?;
-                open.extend(update.open.into_iter().map(|it| (it.lease, it)));
-                ended.extend(update.ended.into_iter().map(|it| (it.lease, it)));
-                if !update.more {
-                    open.retain(|lease, _| !ended.contains_key(lease));
-                    return Ok(BatchLeases {
-                        open: open.into_values().collect(),
-                        ended: ended.into_values().collect(),
-                    });
-                }
-            }
+        self.trusting_one().read(|stub| leases(stub, batch)).await
+    }
+
+    /// The records of those of a `batch`'s `wanted` leases that have ended.
+    pub async fn lease_records(
+        &self,
+        batch: BatchId,
+        wanted: &BTreeSet<LeaseId>,
+    ) -> Result<Vec<LeaseRecord>, Error> {
+        let ask = |stub| async move {
+            let mut records = match wanted.len() {
+                ..MANY_LEASES => one_by_one(stub, wanted).await?,
+                _ => leases(stub, batch).await?.ended,
+            };
+            // Others may be ending while the coordinators are asked.
+            records.retain(|it| wanted.contains(&it.lease));
+            Ok(records)
         };
-        self.trusting_one().read(ask).await
+        match self.trusts_one {
+            true => self.read(ask).await,
+            // A record never changes, so the answers need not be of one moment.
+            false => self.agreed(0, |stub, _| ask(stub)).await,
+        }
+    }
+}
+
+async fn one_by_one(stub: Stub, leases: &BTreeSet<LeaseId>) -> Result<Vec<LeaseRecord>, ApiError> {
+    let pages = leases.iter().map(|lease| {
+        let (mut stub, query) =
+            (stub.clone(), AttemptsQuery { job: lease.job, from: lease.attempt });
+        async move {
+            let answer = stub.list_attempts(tonic::Request::new(query.to_wire())).await?;
+            let page: AttemptPage = decode(answer.into_inner())?;
+            Ok::<_, ApiError>(page.ended.into_iter().find(|it| it.lease == *lease))
+        }
+    });
+    Ok(try_join_all(pages).await?.into_iter().flatten().collect())
+}
+
+async fn leases(mut stub: Stub, batch: BatchId) -> Result<BatchLeases, ApiError> {
+    let query = tonic::Request::new(BatchQuery::from(batch).to_wire());
+    let mut updates = stub.watch_tree(query).await?.into_inner();
+    let (mut open, mut ended) = (BTreeMap::new(), BTreeMap::new());
+    loop {
+        let update = updates.message().await?;
+        let update: TreeUpdate =
+            decode(update.ok_or_else(|| ApiError::unavailable("the stream ended"))?)?;
+        open.extend(update.open.into_iter().map(|it| (it.lease, it)));
+        ended.extend(update.ended.into_iter().map(|it| (it.lease, it)));
+        if !update.more {
+            open.retain(|lease, _| !ended.contains_key(lease));
+            let (open, ended) = (open.into_values().collect(), ended.into_values().collect());
+            return Ok(BatchLeases { open, ended });
+        }
     }
 }

@@ -148,7 +148,7 @@ impl Client {
     }
 
     /// A batch's full name, and the leaves whose witnesses it awaits. An abandoned batch is an error.
-    pub(crate) async fn agreed_awaiting_witness(
+    pub async fn agreed_awaiting_witness(
         &self,
         batch: BatchQuery,
     ) -> Result<(BatchId, Vec<u16>), Error> {

@@ -3,14 +3,16 @@
 //! They never end by themselves, except after the network has turned them down. After
 //! [`Error::Unreachable`] they go on trying, if they are polled again.
 
-use coppice_market::{Entry, RollupEvent};
+use coppice_market::{Entry, RollupEvent, RollupView};
 use coppice_proof::RollupName;
 use coppice_protocol::{ApiError, LedgerPage, LedgerQuery, MAX_PAGE, WatchQuery, Wire, proto};
-use futures::{StreamExt, stream::BoxStream};
+use futures::{StreamExt, TryStreamExt, stream::BoxStream};
 use tonic::Status;
 
 use crate::{
     Client, Error,
+    agreed_ledger::ledger_length,
+    news::News,
     transport::{Feed, Index, Messages, Stub, decode},
 };
 
@@ -27,29 +29,34 @@ impl Client {
         }
     }
 
-    /// One coordinator's stream only says how far to read, and the events come from a majority.
+    /// The [`News`] only says how far to read, and the events come from a majority.
     fn watch_agreed(self, mut query: WatchQuery) -> BoxStream<'static, Result<RollupEvent, Error>> {
         Box::pin(async_stream::stream! {
-            let mut news = self.transport.follow(query).ready_chunks(MAX_PAGE);
-            while let Some(told) = news.next().await {
-                if let Some(last) = told.iter().flatten().last() {
-                    let end = last.cursor.saturating_add(1);
-                    match self.agreed(0, |stub, _| events(stub, query, end)).await {
-                        Ok(events) => for event in events {
-                            query.cursor = event.cursor + 1;
-                            yield Ok(event);
-                        },
-                        Err(error @ Error::Unreachable { .. }) => yield Err(error),
-                        Err(refusal) => return yield Err(refusal),
-                    }
-                    if query.cursor < end {
-                        self.move_on();
-                        news = self.transport.follow(query).ready_chunks(MAX_PAGE);
+            let rollup = query.rollup;
+            let length = move |mut stub: Stub| async move {
+                let answer = stub.get_rollup(tonic::Request::new(rollup.to_wire())).await?;
+                Ok(decode::<RollupView, _>(answer.into_inner())?.next_cursor)
+            };
+            let follow = |cursor| {
+                let events = self.transport.follow(WatchQuery { rollup, cursor });
+                events.map_ok(|event| event.cursor).boxed()
+            };
+            let mut news = News::new(&self, query.cursor, follow, length);
+            while let Some(end) = news.next(query.cursor).await {
+                let end = match end {
+                    Ok(end) => end,
+                    Err(error) => {
+                        yield Err(error);
                         continue;
                     }
-                }
-                if let Some(error) = told.into_iter().find_map(Result::err) {
-                    yield Err(error);
+                };
+                match self.agreed(0, |stub, _| events(stub, query, end)).await {
+                    Ok(events) => for event in events {
+                        query.cursor = event.cursor + 1;
+                        yield Ok(event);
+                    },
+                    Err(error @ Error::Unreachable { .. }) => yield Err(error),
+                    Err(refusal) => return yield Err(refusal),
                 }
             }
         })
@@ -63,17 +70,32 @@ impl Client {
         }
     }
 
-    /// One coordinator's stream only says how far to read, and the entries come from a majority. One account's
+    /// The [`News`] only says how far to read, and the entries come from a majority. One account's
     /// always do: its serials have gaps, so nothing would show that an entry was left out.
     fn follow_agreed(self, mut query: LedgerQuery) -> BoxStream<'static, Result<Entry, Error>> {
         Box::pin(async_stream::stream! {
-            let mut news = self.transport.follow(query).ready_chunks(MAX_PAGE);
-            while let Some(told) = news.next().await {
-                let last = told.iter().flatten().last();
-                let end = last.map_or(query.from, |entry| entry.serial.saturating_add(1));
+            // An idle account's part of the ledger is searched only once.
+            let (first, mut searched) = (query, 0);
+            let follow = |from| {
+                let entries = self.transport.follow(LedgerQuery { from, ..first });
+                entries.map_ok(|entry| entry.serial).boxed()
+            };
+            let mut news = News::new(&self, query.from, follow, ledger_length);
+            while let Some(end) = news.next(query.from).await {
+                let end = match end {
+                    Ok(end) => end,
+                    Err(error) => {
+                        yield Err(error);
+                        continue;
+                    }
+                };
                 while query.from < end {
-                    match self.agreed_entries(query, end).await {
-                        Ok(entries) if entries.is_empty() => break,
+                    let rest = LedgerQuery { from: query.from.max(searched), ..query };
+                    match self.agreed_entries(rest, end).await {
+                        Ok(entries) if entries.is_empty() => {
+                            searched = if news.was_check() { end } else { searched };
+                            break;
+                        }
                         Ok(entries) => for entry in entries {
                             query.from = entry.serial + 1;
                             yield Ok(entry);
@@ -81,21 +103,15 @@ impl Client {
                         Err(error) => yield Err(error),
                     }
                 }
-                if query.from < end {
-                    self.move_on();
-                    news = self.transport.follow(query).ready_chunks(MAX_PAGE);
-                } else if let Some(error) = told.into_iter().find_map(Result::err) {
-                    yield Err(error);
-                }
             }
         })
     }
 }
 
-/// One coordinator's events before the cursor `end`, as far as they have happened.
+/// One coordinator's events before the cursor `end`, as far as they have happened, and a page at most.
 async fn events(stub: Stub, mut query: WatchQuery, end: u64) -> Result<Vec<RollupEvent>, ApiError> {
     let (mut pages, mut events) = (query.open(0, stub).await?, Vec::new());
-    while query.cursor < end {
+    while query.cursor < end && events.len() < MAX_PAGE {
         let page =
             pages.next().await.ok_or_else(|| ApiError::unavailable("the stream ended"))??;
         if page.events.is_empty() {
@@ -104,6 +120,7 @@ async fn events(stub: Stub, mut query: WatchQuery, end: u64) -> Result<Vec<Rollu
         events.extend(query.read(page)?);
     }
     events.retain(|event| event.cursor < end);
+    events.truncate(MAX_PAGE);
     Ok(events)
 }
 

@@ -5,11 +5,13 @@ use std::{collections::BTreeMap, convert::Infallible, io, sync::Arc};
 use async_trait::async_trait;
 use bytes::{BufMut, Bytes, BytesMut};
 use coppice_client::{Connection, Dial, Tcp};
-use coppice_protocol::{ApiError, Wire};
-use futures::{FutureExt, future::BoxFuture};
-use http_body_util::{BodyExt, Full};
+use coppice_protocol::{ApiError, PULSE, Wire};
+use futures::{FutureExt, StreamExt, future::BoxFuture, stream};
+use http_body_util::{BodyExt, Full, StreamBody};
+use hyper::body::Frame;
 use parking_lot::Mutex;
 use prost::Message;
+use tokio::time::sleep;
 use tokio_util::task::AbortOnDropHandle;
 use tonic::transport::{Channel, Endpoint, Server, server::TcpIncoming};
 use tonic::{Status, body::Body};
@@ -74,6 +76,16 @@ impl Call {
         let body = Full::new(frame.freeze()).with_trailers(async { Some(Ok(trailers)) });
         let head = http::Response::builder().header("content-type", "application/grpc");
         head.body(Body::new(body)).expect("a sound header")
+    }
+
+    /// Answers with a stream that stays alive, and whose messages are all empty.
+    pub fn pulse_for_ever(self) -> Reply {
+        let pulses = stream::repeat(()).then(async |()| {
+            sleep(PULSE / 4).await;
+            Ok::<_, Status>(Frame::data(Bytes::from_static(&[0; PREFIX_BYTES])))
+        });
+        let head = http::Response::builder().header("content-type", "application/grpc");
+        head.body(Body::new(StreamBody::new(pulses))).expect("a sound header")
     }
 
     /// Answers with an error.

@@ -1,7 +1,7 @@
 //! What an operator says about one batch: flags of `batch submit`, and parameters of `rollup serve`.
 
 use coppice_client::{BatchOptions, Client};
-use coppice_market::{Amount, Rewind, Timestamp};
+use coppice_market::{Amount, Rewind, Rulebook, Timestamp};
 use coppice_proof::{
     BatchId, BatchQuery, Depth, Epoch, Label, RollupName, Sequence, State, Transactions, Tree,
 };
@@ -134,13 +134,23 @@ impl BatchFlags {
 }
 
 /// The most bytes that a batch may have. A repeat may be of one that was accepted under a higher limit.
-pub(crate) async fn batch_size_limit(client: &Client, is_repeat: bool) -> Outcome<u64> {
-    let client = client.trusting_one();
-    let (genesis, rulebook) = tokio::try_join!(client.genesis(), client.rulebook())?;
-    let amendments = &rulebook.amendments;
-    let after = |count| genesis.first_rules().amended_by(&amendments[..count]).max_batch_bytes;
-    let earliest = if is_repeat { 0 } else { amendments.len() };
-    Ok((earliest..=amendments.len()).map(after).max().expect("the range is not empty"))
+/// One coordinator's word will do if it allows the `wanted` size, since nothing is then refused by it.
+pub(crate) async fn batch_size_limit(
+    client: &Client,
+    is_repeat: bool,
+    wanted: u64,
+) -> Outcome<u64> {
+    let one = client.trusting_one();
+    let (genesis, rulebook) = tokio::try_join!(one.genesis(), one.rulebook())?;
+    let limit = |Rulebook { amendments, .. }| {
+        let after = |count| genesis.first_rules().amended_by(&amendments[..count]).max_batch_bytes;
+        let earliest = if is_repeat { 0 } else { amendments.len() };
+        (earliest..=amendments.len()).map(after).max().expect("the range is not empty")
+    };
+    match limit(rulebook) {
+        enough if enough >= wanted => Ok(enough),
+        _ => Ok(limit(client.agreed_rulebook().await?)),
+    }
 }
 
 fn parse_target(text: &str) -> Result<Target, &'static str> {

@@ -21,6 +21,7 @@ use futures::{StreamExt, future::OptionFuture, stream::FuturesUnordered};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, sleep_until};
 
+use super::wording::{self, Wording};
 use super::{Haste, Index, Progress, Transport, waits};
 use crate::eras::{Electorate, urls_of};
 use crate::seen_history::with_report;
@@ -39,6 +40,8 @@ fn proven(url: &RpcUrl, electorate: &Proposal) -> Option<Address> {
     electorate.members.iter().find(|it| is_there(&it.rpc_url)).map(|it| it.address)
 }
 
+type Votes<T> = BTreeMap<Index, Vote<T>>;
+
 struct Vote<T> {
     /// Who the coordinator at an alias says that it is.
     claim: Option<Address>,
@@ -47,7 +50,7 @@ struct Vote<T> {
 }
 
 impl<T: PartialEq> Vote<T> {
-    /// A refusal's message may hold a figure that changes, so only its code counts.
+    /// A refusal's message may hold a figure that changes, so only its code counts here. See [`wording`].
     fn agrees_with(&self, other: &Self) -> bool {
         match (&self.answer, &other.answer) {
             (Ok(mine), Ok(theirs)) => mine == theirs,
@@ -74,6 +77,8 @@ impl Transport {
         let (mut asked, mut running, mut votes) =
             (BTreeMap::<_, usize>::new(), BTreeSet::new(), BTreeMap::new());
         let (mut asks_all, mut is_split, mut last_failure) = (false, false, None);
+        // Who has answered or failed, and until when the others are awaited for a refusal's figures.
+        let (mut heard, mut last_call) = (BTreeSet::new(), None::<Instant>);
         loop {
             let voters = self.voters(&electorates.lock(), asks_all);
             for voter @ (index, _) in voters {
@@ -91,10 +96,12 @@ impl Transport {
             }
             let give_up_at = progress.last_sign_of_life().checked_add(self.patience);
             let slow_at = Instant::now() + self.slow_vote();
+            let wake_at = last_call.unwrap_or(give_up_at.map_or(slow_at, |it| it.min(slow_at)));
             tokio::select! {
                 biased;
                 Some((index, vote)) = attempts.next() => {
                     running.remove(&index);
+                    heard.insert(index);
                     match vote {
                         Ok(vote) => _ = votes.insert(index, vote),
                         Err(error) => {
@@ -103,19 +110,24 @@ impl Transport {
                         }
                     }
                 }
-                () = sleep_until(give_up_at.map_or(slow_at, |it| it.min(slow_at))) => asks_all = true,
+                () = sleep_until(wake_at) => asks_all = true,
             }
             let winner = self.count(&votes, &electorates.lock());
             if let Some(index) = winner {
-                let alike = votes.values().filter(|vote| vote.agrees_with(&votes[&index]));
-                // The voter that names no head may be the only honest one.
-                let reports: Option<_> = alike.map(|vote| vote.history).collect();
-                let advance = reports.and_then(|it| self.chains.lock().history.advance(it));
-                if let Some(advance) = advance {
-                    Box::pin(notes::advance(advance)).await;
+                let wording = self.word(&votes, index, &electorates.lock());
+                if wording.as_ref().is_some_and(|it| !it.is_whole)
+                    && Instant::now() < *last_call.get_or_insert(slow_at)
+                    && self
+                        .voters(&electorates.lock(), true)
+                        .iter()
+                        .any(|it| !heard.contains(&it.0))
+                {
+                    asks_all = true;
+                    continue;
                 }
-                return Ok(votes.remove(&index).expect("it has voted").answer?);
+                return self.conclude(votes, index, wording).await;
             }
+            last_call = None;
             is_split = votes.values().zip(votes.values().skip(1)).any(|(a, b)| !a.agrees_with(b));
             asks_all |= is_split || running.is_empty();
             let is_in_trouble = (last_failure.is_some() || is_split)
@@ -175,32 +187,65 @@ impl Transport {
     }
 
     /// One of those who agree, if they are enough.
-    fn count<T: PartialEq>(
-        &self,
-        votes: &BTreeMap<Index, Vote<T>>,
-        electorates: &[Electorate],
-    ) -> Option<Index> {
-        let state = &mut *self.state.lock();
+    fn count<T: PartialEq>(&self, votes: &Votes<T>, electorates: &[Electorate]) -> Option<Index> {
         votes.iter().find_map(|(&first, vote)| {
-            let alike = || votes.iter().filter(|(_, other)| other.agrees_with(vote));
-            let compared_with_half = |Electorate { members, former, .. }: &Electorate| {
-                let proven = |index: &Index| proven(&state.urls[*index], members);
-                let by_proof = alike().filter_map(|(index, _)| proven(index));
-                let given = alike().filter(|(index, _)| **index < self.given);
-                let has_left =
-                    |index: Index| former.iter().any(|it| it.place == state.urls[index].place);
-                let claim = |index, vote: &Vote<T>| vote.claim.filter(|_| !has_left(index));
-                let by_claim = given.filter_map(|(at, vote)| proven(at).or(claim(*at, vote)));
-                let count = |keys: BTreeSet<_>| keys.intersection(&members.addresses()).count();
-                (2 * count(by_proof.collect()).max(count(by_claim.collect())))
-                    .cmp(&members.members.len())
-            };
-            let is_enough = electorates.iter().any(|it| compared_with_half(it).is_gt())
-                && electorates.iter().all(|it| !it.is_latest || compared_with_half(it).is_ge());
-            is_enough.then(|| {
-                state.last_majority = alike().map(|(index, _)| *index).collect();
+            let alike = votes.iter().filter(|(_, other)| other.agrees_with(vote));
+            let alike = Vec::from_iter(alike.map(|(index, _)| *index));
+            self.are_enough(&alike, votes, electorates).then(|| {
+                self.state.lock().last_majority = alike.into_iter().collect();
                 first
             })
         })
+    }
+
+    /// Whether `these` of the voters are a majority.
+    fn are_enough<T>(&self, these: &[Index], votes: &Votes<T>, electorates: &[Electorate]) -> bool {
+        let state = self.state.lock();
+        let compared_with_half = |Electorate { members, former, .. }: &Electorate| {
+            let proven = |index: &Index| proven(&state.urls[*index], members);
+            let by_proof = these.iter().filter_map(proven);
+            let given = these.iter().filter(|index| **index < self.given);
+            let has_left =
+                |index: Index| former.iter().any(|it| it.place == state.urls[index].place);
+            let claim = |index: &Index| votes[index].claim.filter(|_| !has_left(*index));
+            let by_claim = given.filter_map(|index| proven(index).or(claim(index)));
+            let count = |keys: BTreeSet<_>| keys.intersection(&members.addresses()).count();
+            (2 * count(by_proof.collect()).max(count(by_claim.collect())))
+                .cmp(&members.members.len())
+        };
+        electorates.iter().any(|it| compared_with_half(it).is_gt())
+            && electorates.iter().all(|it| !it.is_latest || compared_with_half(it).is_ge())
+    }
+
+    /// What to show of the `winner`'s answer, if that is a refusal.
+    fn word<T>(
+        &self,
+        votes: &Votes<T>,
+        winner: Index,
+        electorates: &[Electorate],
+    ) -> Option<Wording> {
+        let code = votes[&winner].answer.as_ref().err()?.code;
+        let refusals =
+            votes.iter().filter_map(|(&index, it)| Some((index, it.answer.as_ref().err()?)));
+        let refusals = Vec::from_iter(refusals.filter(|(_, it)| it.code == code));
+        Some(wording::agree(&refusals, |these| self.are_enough(these, votes, electorates)))
+    }
+
+    /// Notes how far the history of the `winner`'s majority goes, and gives its answer.
+    async fn conclude<T: PartialEq>(
+        &self,
+        mut votes: Votes<T>,
+        winner: Index,
+        wording: Option<Wording>,
+    ) -> Result<T, Error> {
+        let alike = votes.values().filter(|vote| vote.agrees_with(&votes[&winner]));
+        // The voter that names no head may be the only honest one.
+        let reports: Option<_> = alike.map(|vote| vote.history).collect();
+        let advance = reports.and_then(|it| self.chains.lock().history.advance(it));
+        if let Some(advance) = advance {
+            Box::pin(notes::advance(advance)).await;
+        }
+        let answer = votes.remove(&winner).expect("it has voted").answer;
+        Ok(wording.map_or(answer, |it| Err(it.refusal))?)
     }
 }

@@ -84,7 +84,7 @@ struct Proved {
 pub(crate) async fn run(arguments: Arguments, output: Output) -> Outcome {
     let plan = arguments.plan.as_deref().map(PlanFile::read).transpose()?;
     let (network, is_repeat) = (&arguments.signing.network, arguments.sequence.is_some());
-    let limit = async { batch_size_limit(&network.client()?, is_repeat).await };
+    let limit = async { batch_size_limit(&network.client()?, is_repeat, u64::MAX).await };
     let transactions = arguments.flags.format.read_within(&arguments.file, limit).await?;
     let signer = arguments.signing.connect(is_repeat).await?;
     let rollup = match arguments.rollup {

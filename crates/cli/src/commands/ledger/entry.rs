@@ -19,8 +19,8 @@ pub(super) fn line(entry: &Entry) -> String {
     columns([serial, date(entry.made_at()), amount, short(from), short(to), reason.to_string()])
 }
 
-/// The lines of these `entries`, each with the jobs that its lease covered if that was a span, and one
-/// coordinator can tell.
+/// The lines of these `entries`, each with the jobs that its lease covered if that was a span, and its
+/// record can be read.
 pub(super) async fn lines_with_spans(client: &Client, entries: &[Entry]) -> Vec<String> {
     let spans = describe_spans(client, entries.iter().filter_map(lease_of)).await;
     let span_of = |entry| Some(format!(", {}", spans.get(&lease_of(entry)?)?));

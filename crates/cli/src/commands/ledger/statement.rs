@@ -1,22 +1,19 @@
 //! An account's entries, each with the lease that it paid or slashed.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use coppice_client::{Client, Error};
 use coppice_market::{Entry, LeaseId, LeaseRecord, Reason, Timestamp};
 use coppice_proof::{Address, BatchId};
-use coppice_protocol::AttemptsQuery;
 use futures::{StreamExt, TryStreamExt, stream};
 
 use super::scan::Scan;
 use super::search::first_serial_since;
 use crate::failure::Outcome;
 
-/// So many of a batch's leases are found sooner by reading all of them.
-const MANY_LEASES: usize = 8;
 const BATCHES_AT_ONCE: usize = 16;
 
-/// Shows each entry of `account` that was made `since` then. Amounts are a majority's word, and leases one coordinator's.
+/// Shows each entry of `account` that was made `since` then.
 pub(crate) async fn read_statement(
     client: &Client,
     account: Address,
@@ -40,23 +37,16 @@ pub(super) fn lease_of(entry: &Entry) -> Option<LeaseId> {
     }
 }
 
-/// The records of those `leases` that have ended, and perhaps of others.
+/// The records of those `leases` that have ended.
 pub(super) async fn records_of(
     client: &Client,
     leases: impl Iterator<Item = LeaseId>,
 ) -> Result<BTreeMap<LeaseId, LeaseRecord>, Error> {
-    let (client, mut batches) = (&client.trusting_one(), BTreeMap::<BatchId, Vec<_>>::new());
+    let mut batches = BTreeMap::<BatchId, BTreeSet<_>>::new();
     for lease in leases {
-        batches.entry(lease.job.batch).or_default().push(lease);
+        batches.entry(lease.job.batch).or_default().insert(lease);
     }
-    let read = async |(batch, leases): (BatchId, Vec<LeaseId>)| -> Result<_, Error> {
-        if leases.len() >= MANY_LEASES {
-            return Ok(client.leases(batch).await?.ended);
-        }
-        let queries = leases.iter().map(|it| AttemptsQuery { job: it.job, from: it.attempt });
-        let pages = futures::future::try_join_all(queries.map(|it| client.attempts(it))).await?;
-        Ok(pages.into_iter().flat_map(|page| page.ended).collect())
-    };
+    let read = async |(batch, leases)| client.lease_records(batch, &leases).await;
     let records: Vec<_> =
         stream::iter(batches).map(read).buffer_unordered(BATCHES_AT_ONCE).try_concat().await?;
     Ok(records.into_iter().map(|record| (record.lease, record)).collect())

@@ -2,6 +2,7 @@
 
 mod amounts;
 mod every_command;
+mod gateway;
 mod meanwhile;
 mod particulars;
 

@@ -1,6 +1,6 @@
 //! Questions that a majority must answer.
 
-use coppice_market::{Member, Proposal};
+use coppice_market::{Amount, Member, Proposal, Refusal};
 use tokio::time::timeout;
 
 use super::*;
@@ -53,4 +53,21 @@ async fn of_two_chains_that_part_neither_is_believed_alone() {
     let electorates: [(&[u8], _); 2] = [(&[0, 1], true), (&[2, 3, 4], true)];
     let answer = poll(&electorates, Haste::Usual, |index, _| vote(index)).await;
     assert!(matches!(answer, Err(Error::Unreachable { .. })), "{answer:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_refusal_has_no_figure_that_only_one_member_gave() {
+    let poor = |available| {
+        let (needed, available) = (Amount(900), Amount(available));
+        ApiError::from(Refusal::InsufficientFunds { needed, available })
+    };
+    let members: [(&[u8], _); 1] = [(&[0, 1, 2], true)];
+    for liar in 0..3 {
+        let vote = async |index| Err(poor(if index == liar { 777 } else { 5 }));
+        assert_eq!(poll(&members, Haste::Usual, |index, _| vote(index)).await, Err(poor(5).into()));
+    }
+    let vote =
+        async |index| if index < 2 { Err(poor(777 * index as u64)) } else { pending().await };
+    let refusal = poll(&members, Haste::Usual, |index, _| vote(index)).await.unwrap_err();
+    assert!(refusal.to_string().contains("needs 900 and the balance is ?;"), "{refusal}");
 }

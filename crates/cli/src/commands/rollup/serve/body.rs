@@ -51,7 +51,7 @@ pub(super) async fn read(request: Request, format: Format, client: &Client) -> O
     let body = request.into_body();
     let limit = match body.size_hint().upper() {
         Some(..=SMALL_FILE_BYTES) => u32::MAX.into(),
-        _ => batch_size_limit(client, true).await?,
+        size => batch_size_limit(client, true, size.unwrap_or(u64::MAX)).await?,
     };
     let most_file_bytes = limit * FILE_BYTES_PER_BATCH_BYTE;
     let parts = async {
@@ -63,7 +63,10 @@ pub(super) async fn read(request: Request, format: Format, client: &Client) -> O
     let stalled = |_| malformed(format!("the body did not come within {READ_TIMEOUT:?}"));
     let (file, plan) = timeout(READ_TIMEOUT, parts).await.map_err(stalled)??;
     let transactions = block_in_place(|| format.parse(&file))?;
-    check_size("the batch", transactions.bytes().len() as u64, limit)?;
+    let size = transactions.bytes().len() as u64;
+    if size > limit {
+        check_size("the batch", size, batch_size_limit(client, true, size).await?)?;
+    }
     Ok(Contents { transactions, plan })
 }
 
