@@ -3,7 +3,11 @@
 use std::process::Command;
 use std::thread;
 
+use coppice_client::{Client, Signer};
+use coppice_proof::{Blob, Plan, Transactions};
+use coppice_protocol::keystore;
 use nix::sys::signal::Signal;
+use serde_json::json;
 
 use super::{Endpoint, assert_refused, balance, operator, serve, succeed, try_call};
 use crate::network::Network;
@@ -81,4 +85,25 @@ fn the_python_example_outlives_its_service_and_pays_nothing_when_it_is_run_again
     let (state, paid) = (&operator.json("coppice rollup show demo")["state"], balance(&operator));
     assert!(printed[2].ends_with(state.as_str().unwrap()));
     assert_eq!((operator.run(&line), balance(&operator)), (printed.join("\n"), paid));
+}
+
+#[test]
+fn a_batch_whose_witnesses_were_lost_with_their_service_is_named() {
+    let network = Network::start(1);
+    let operator = operator(&network);
+    let key = keystore::load(&operator.path(".coppice/keystores/default"), "sesame").unwrap();
+    let batch = Transactions::new(["one", "two"]).unwrap();
+    let batch = batch.with_plan(Plan::even(2, [Some(Blob::of(b"lost")), None])).unwrap();
+    tokio::runtime::Runtime::new().unwrap().block_on(async {
+        let signer = Signer::new(Client::new(&network.urls).unwrap(), key);
+        let now = signer.client().seal_time().await.unwrap();
+        signer.submit("demo/0".parse().unwrap(), &batch, now).await.unwrap();
+    });
+
+    let _service = serve(&operator, "");
+    succeed(&operator, "PUT /v1/batches/1", b"next\n");
+    assert_eq!(succeed(&operator, "GET /v1/rollup", b"")["lacking_witnesses"], json!([0]));
+    let end = try_call(&operator, "GET /v1/proofs?from=1", b"").unwrap().line().unwrap();
+    assert_eq!(end["error"]["code"], "witnesses_missing");
+    assert!(end["error"]["message"].as_str().unwrap().starts_with("demo/0 "), "{end}");
 }

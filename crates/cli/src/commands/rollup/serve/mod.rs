@@ -10,6 +10,7 @@ mod gate;
 mod proofs;
 mod routes;
 mod spool;
+mod witnesses;
 
 use std::net::SocketAddr;
 use std::path::PathBuf;
@@ -78,7 +79,13 @@ pub(crate) async fn run(arguments: Arguments, output: Output) -> Outcome {
     let systems = checkers(&signer, name, &backends).await?;
     let operator = Operator::open(signer.clone(), name).await?;
     let (client, mut signals) = (signer.client().clone(), StopSignals::listen()?);
-    let checker = Checker { client, operator: operator.clone(), systems, spool: spool.clone() };
+    let checker = Checker {
+        client,
+        operator: operator.clone(),
+        systems,
+        spool: spool.clone(),
+        senders: Default::default(),
+    };
     let service = Service { signer, operator, spool, checker, turn: Arc::default() };
 
     let gate = Gate::open(listen).await?;

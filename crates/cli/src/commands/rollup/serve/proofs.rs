@@ -16,6 +16,7 @@ use tokio::time::sleep;
 
 use super::answer::{describe, is_retryable};
 use super::spool::Spool;
+use super::witnesses::Senders;
 use crate::failure::{Failure, Outcome};
 
 /// So many final batches are fetched and checked at once, for a reader that is catching up.
@@ -28,6 +29,7 @@ pub(super) struct Checker {
     pub(super) operator: Operator,
     pub(super) systems: Systems,
     pub(super) spool: Arc<Spool>,
+    pub(super) senders: Senders,
 }
 
 #[derive(Serialize)]
@@ -87,7 +89,11 @@ impl Checker {
     }
 
     async fn proved(&self, sequence: Sequence) -> Outcome<Proved> {
-        let record = self.final_record(sequence).await?;
+        let name = self.operator.registration().name;
+        let record = tokio::select! {
+            record = self.final_record(sequence) => record?,
+            failure = self.senders.until_stranded(&self.client, name, sequence) => return Err(failure),
+        };
         let transactions = block_in_place(|| self.spool.read(&record))?;
         let (Admission { start, tree, .. }, systems) = (record.admission, self.systems.clone());
         let proof =

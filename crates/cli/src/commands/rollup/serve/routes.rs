@@ -78,6 +78,8 @@ impl Service {
         Contents { transactions, plan }: Contents,
     ) -> Outcome<Admission> {
         let (client, name) = (self.signer.client(), (batch.rollup, Some(batch.sequence)));
+        // Its caller may hang up.
+        let _sending = self.checker.senders.begin(batch.sequence);
         let (sealed_at, PreparedBatch { options, transactions, .. }) = tokio::try_join!(
             flags.seal_time(client),
             flags.prepare(client, name, plan.as_ref(), transactions)
@@ -110,6 +112,7 @@ async fn standing(State(service): Shared) -> Outcome<Json<Value>> {
         "epoch": epoch,
         "next_final": next_final,
         "state": state,
+        "lacking_witnesses": service.checker.senders.stranded(service.signer.client(), &rollup).await?,
     })))
 }
 
@@ -121,6 +124,7 @@ async fn submit(
     request: Request,
 ) -> Outcome<Json<Admission>> {
     let Path(sequence) = sequence.map_err(malformed)?;
+    let _waiting = service.checker.senders.begin(sequence);
     let mut flags = parse_flags(parameters.map_err(malformed)?.0)?;
     let epoch = *flags.epoch.get_or_insert_default();
     let batch = BatchId { rollup: service.rollup(), sequence, epoch };
