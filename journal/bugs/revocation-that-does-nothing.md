@@ -12,6 +12,9 @@ An existing list keeps its owner, since root must not give away whatever a link 
 
 **Cost.** A coordinator that cannot read its list for 3 s loses its workers until it can.
 
-**What is left.** While a coordinator is down, the others still serve a worker that was revoked on its machine. They keep a silent member's workers listed, since those may have the only copy of a blob, and only that member can speak for them.
+**While the coordinator is down.** The others keep a silent member's workers listed, since those may have the only copy of a blob, and only that member's key can speak for them.
+The command has that key, so it now tells them of the list itself, and they take each revoked name out of their directories.
 
-**Tests.** `no_worker_is_served_while_the_list_of_revoked_workers_is_unreadable`, `the_list_belongs_to_its_folder_s_owner_and_anybody_may_read_it`, `a_revocation_that_no_coordinator_has_heard_of_says_so`.
+**What is left.** The other workers of the coordinator that is down hear only from it, so they serve the name until it is back. The command says so.
+
+**Tests.** `no_worker_is_served_while_the_list_of_revoked_workers_is_unreadable`, `the_list_belongs_to_its_folder_s_owner_and_anybody_may_read_it`, `a_revocation_that_no_coordinator_has_heard_of_says_so`, `the_other_members_refuse_a_worker_that_is_revoked_while_its_coordinator_is_down`.

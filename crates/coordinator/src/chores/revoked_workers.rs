@@ -16,6 +16,7 @@ use tokio::time::Instant;
 
 use crate::log::Identity;
 use crate::peers::{Peers, Topic};
+use crate::storage::Directory;
 
 /// The most names that are kept for one other member.
 const MAX_NAMES: usize = 1_024;
@@ -74,9 +75,16 @@ impl RevokedWorkers {
             && answers.values().flat_map(|(names, _)| names).all(|(name, _)| listed.contains(name))
     }
 
-    /// Takes in the names that a `member` has revoked, and answers with all that it ever has.
-    pub(crate) fn answer(&self, member: Address, body: &[u8]) -> Option<Bytes> {
+    /// Takes in the names that a `member` has revoked, and answers with all that it ever has. They may come
+    /// from its operator while it is down, so that no announcement takes them out of the `directory`.
+    pub(crate) fn answer(
+        &self,
+        member: Address,
+        body: &[u8],
+        directory: &Directory,
+    ) -> Option<Bytes> {
         let (told, mut all): (StampedNames, _) = (codec::decode(body)?, self.of_others.lock());
+        directory.delist(member, &told.iter().map(|(name, _)| *name).collect());
         let earlier = all.iter().filter(|it| it.0 == member).map(|&(_, name, stamp)| (name, stamp));
         let mut known = StampedNames::from_iter(earlier);
         let room = MAX_NAMES.saturating_sub(known.len());

@@ -10,25 +10,37 @@ use std::fs::{self, File, Permissions};
 use std::io::{self, ErrorKind, Write};
 use std::os::unix::fs::{MetadataExt, PermissionsExt, fchown};
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::time::Duration;
 
 use coppice_disk::sync_directory;
-use coppice_proof::MachineName;
+use coppice_market::BootId;
+use coppice_proof::{Address, MachineName};
+use coppice_protocol::tls::Certificate;
+use coppice_protocol::{Generation, GenesisFile, Key};
+use parking_lot::Mutex;
 use tempfile::NamedTempFile;
+use tokio::runtime::Handle;
 use tokio::task::spawn_blocking;
 use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
 
 use super::anchor_file;
-use crate::chores::Revocation;
+use super::peers::Dialler;
+use crate::chores::{Revocation, RevokedWorkers};
+use crate::log::Identity;
+use crate::machine::MemoryAnchors;
+use crate::peers::Peers;
 use crate::{Config, Node, NodeError};
 
 /// About how long a revocation is known to its own coordinator alone.
 const SHARING_INTERVAL: Duration = Duration::from_secs(1);
 /// The same while workers wait for the first answers.
 const FIRST_INTERVAL: Duration = Duration::from_millis(100);
+/// How often the members are told by the operator. The first time may go on a distant one's handshakes.
+const TELLINGS: usize = 5;
 
-/// One coordinator's list of revoked workers. Its methods block.
+/// One coordinator's list of revoked workers. Those of its methods that are not `async` block.
 #[derive(Clone, Debug)]
 pub struct Revocations {
     /// The file, which need not exist.
@@ -49,6 +61,45 @@ impl Revocations {
     /// Adds `name` for good. A running coordinator drops that worker within about a second.
     pub fn add(&self, name: MachineName) -> io::Result<()> {
         self.append(name.as_str())
+    }
+
+    /// Tells the other members of the list, in the name of a coordinator that is down. They would
+    /// otherwise serve its workers until it is back. It gives those who have not answered.
+    pub async fn tell_members(
+        &self,
+        config: &Config,
+        key: &Key,
+    ) -> Result<BTreeSet<Address>, NodeError> {
+        let text = self.read().map_err(|cause| NodeError::Io { path: self.path.clone(), cause })?;
+        let (genesis, path) = (GenesisFile::load(&config.genesis)?, anchor_file::locate(config)?);
+        let mut anchors = MemoryAnchors::new(anchor_file::saved_anchor(config)?);
+        let parse = |text: &str| Generation::from_toml(text, &genesis);
+        if let Some(generation) = anchor_file::read_beside(&path, anchor_file::GENERATION, parse)? {
+            anchors = anchors.in_generation(generation);
+        }
+        let (certificate, places) = (Certificate::new(key), config.peers.clone());
+        let dialler = Dialler::new(
+            key.address(),
+            config.peer_listen,
+            certificate,
+            places,
+            Handle::current(),
+        )?;
+        let members = RevokedWorkers {
+            identity: Arc::new(Identity::new(key.clone(), genesis.id(), BootId(0))),
+            peers: Arc::new(Peers::new(genesis.id(), &anchors, key, Arc::new(dialler))),
+            of_others: Mutex::default(),
+            answers: Mutex::default(),
+        };
+        let mut silent = members.peers.acquaintances();
+        for _ in 0..TELLINGS {
+            members.exchange(&own_names(&text)).await;
+            silent.retain(|member| !members.answers.lock().contains_key(member));
+            if silent.is_empty() {
+                break;
+            }
+        }
+        Ok(silent)
     }
 
     /// Keeps the file and the other members in step for ever. The file may be from a backup, so it

@@ -225,6 +225,40 @@ async fn only_a_listed_worker_may_push_and_get_and_a_revoked_one_is_not_listed()
 }
 
 #[tokio::test]
+async fn the_other_members_refuse_a_worker_that_is_revoked_while_its_coordinator_is_down() {
+    let mut cluster = Cluster::start(3).await;
+    let (guest, host) = (cluster.add_worker(0).await, cluster.add_worker(1).await);
+    let (name, host) = (cluster.listed(guest).await.name, cluster.listed(host).await);
+    let (key, peer_port) = (cluster.key(0).clone(), cluster.config(2).peer_listen.to_string());
+    let hosts = [(1, Some(host.name), host.address), (2, None, peer_port)].map(
+        |(node, worker, address)| Source {
+            coordinator: cluster.key(node).address(),
+            worker,
+            address,
+        },
+    );
+    let until_served_is = async |wanted: bool| {
+        for host in &hosts {
+            let probe = async || {
+                let dialler =
+                    Dialler { certificate: Certificate::for_worker(&key, name), routes: [].into() };
+                let peers = Peers::new((key.address(), Some(name)), dialler, Handle::current());
+                (peers.push(host, "blob".into(), Lane::Proofs).await == wanted).then_some(())
+            };
+            eventually("the host's word", probe).await;
+        }
+    };
+    until_served_is(true).await;
+    cluster.kill(0);
+    cluster.revoke_worker(guest);
+    let config = cluster.config(0).clone();
+    let tell =
+        async || Revocations::of(&config).unwrap().tell_members(&config, &key).await.unwrap();
+    eventually("both to answer", async || tell().await.is_empty().then_some(())).await;
+    until_served_is(false).await;
+}
+
+#[tokio::test]
 async fn a_coordinator_that_has_lost_its_list_of_revoked_workers_gets_it_back_from_a_peer() {
     let mut cluster = Cluster::start(3).await;
     let worker = cluster.add_worker(0).await;

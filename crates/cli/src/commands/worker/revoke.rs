@@ -40,9 +40,11 @@ pub(crate) async fn run(Arguments { name, node }: Arguments, output: Output) -> 
     let path = revocations.path.display().to_string();
     revocations.add(name).with_context(|| format!("cannot write {path}"))?;
     if timeout(PATIENCE, until_dropped(name, &config, key.address())).await != Ok(Some(())) {
+        let silent = revocations.tell_members(&config, &key).await?;
+        let silent = String::from_iter(silent.iter().map(|it| format!(" and those of {it}")));
         tracing::warn!(
-            "the coordinator has not confirmed that it serves without {name}, so the other members \
-             and their workers may still serve that name; start it, or else remove it as a member"
+            "the coordinator has not confirmed that it serves without {name}, so the other members were \
+             told in its place. Until it is back, its own workers{silent} may still serve that name"
         );
     }
     let text = format!("Revoked worker {name}, in {path}.");
@@ -50,7 +52,7 @@ pub(crate) async fn run(Arguments { name, node }: Arguments, output: Output) -> 
     Ok(())
 }
 
-/// Gives nothing if the coordinator does not answer. The others learn of its workers only from itself.
+/// Gives nothing if the coordinator does not answer.
 async fn until_dropped(name: MachineName, config: &Config, own: Address) -> Option<()> {
     let url = RpcUrl::of(saved_anchor(config).ok()?.voters().find(|it| it.address == own)?);
     let client = Client::builder([url.to_string()]).build().ok()?;

@@ -2,7 +2,7 @@
 //!
 //! The directory is advice, and stays outside the log. A wrong entry costs a push or a pull its time.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::mem;
 use std::sync::Arc;
 use std::time::Duration;
@@ -108,6 +108,13 @@ impl Directory {
         workers.truncate(MAX_WORKERS);
         if let Some(entry) = self.0.lock().entries.get_mut(&member) {
             (entry.workers, entry.heard_at) = (workers, Some(Instant::now()));
+        }
+    }
+
+    /// Forgets the workers that a `member` has `revoked`.
+    pub(crate) fn delist(&self, member: Address, revoked: &BTreeSet<MachineName>) {
+        if let Some(entry) = self.0.lock().entries.get_mut(&member) {
+            entry.workers.retain(|worker| !revoked.contains(&worker.name));
         }
     }
 
