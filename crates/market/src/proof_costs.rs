@@ -35,6 +35,12 @@ impl ProofCosts {
         longest.saturating_add(SURPLUS_BYTES).min(rules.max_proof_bytes)
     }
 
+    /// The most leaves whose seals fit a proof that can be delivered, if proofs carry them.
+    pub(crate) fn most_leaves(self, rules: &Rules) -> Option<u16> {
+        let fits = |&leaves: &u16| StandIn::most_carried_bytes(leaves) <= rules.max_proof_bytes;
+        self.carries_seals.map(|_| (1..=Depth::MAX.tree().leaves()).rfind(fits).unwrap_or(0))
+    }
+
     /// The space for carried seals in the proofs of so many `jobs`, and in the final proof, beyond
     /// what padding has room for. One level's proofs carry no more than the root's.
     pub(crate) fn space_for_seals(self, jobs: u64) -> u64 {

@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use coppice_proof::{
     Address, BatchId, Capabilities, Declaration, Epoch, Profile, ProofId, Sequence, State,
-    SystemName, Task,
+    SystemName, Task, Work,
 };
 use serde::{Deserialize, Serialize};
 
@@ -184,6 +184,10 @@ pub struct RollupView {
     pub undone: Option<Undone>,
     /// No batch that became final after this time was late. Nothing from a coordinator before release 0.3.
     pub on_time_since: Option<Timestamp>,
+    /// The work of the mean leaf of its latest batch that is open or final. Nothing before release 0.5.
+    pub latest_leaf_work: Option<Work>,
+    /// That of a merge in that batch.
+    pub latest_merge_work: Option<Work>,
 }
 
 /// What a rollup's abandons have undone since its last admission.

@@ -170,3 +170,23 @@ fn prometheus_fills_the_dashboard_and_raises_the_alarms_of_a_bad_night() {
     network.nodes.truncate(1);
     prometheus.await_series(&firing("CoppiceNoQuorum"));
 }
+
+#[test]
+fn a_balance_is_counted_at_the_price_that_the_load_has_set() {
+    let network = Network::with_rules(1, &[("speedup", 20)]);
+    let (operator, owner) = (network.newcomer(), network.newcomer());
+    operator.run("coppice rollup register demo --depth 1 --leaf-work 1s && seq 4 > batch.txt");
+    let submit = "coppice batch submit batch.txt --work-per-leaf 7s,9s";
+    let cost = |fees: serde_json::Value| {
+        fees["fee"].as_u64().unwrap() + fees["handling_fee"].as_u64().unwrap()
+    };
+    let first = cost(operator.json(submit));
+    // Its floor raises the price, and keeps it off the first batch.
+    let _daemon = owner.start("coppice prover run --stake 5000000 --min-price 1600");
+    eventually("the check counts as a submission would pay", || {
+        let next = cost(operator.json(&format!("{submit} --dry-run")));
+        let check = operator.attempt("coppice rollup check demo --json").stdout;
+        let check: serde_json::Value = serde_json::from_slice(&check).unwrap();
+        next > first * 5 / 4 && check["funded_batches"] == check["balance"].as_u64().unwrap() / next
+    });
+}

@@ -44,6 +44,11 @@ impl Market {
         }
         let (profile, tree) = profile_of_batch(&rollup.next_profile(), tree);
         self.check_size_and_backlog(rollup, data.size)?;
+        // The prover of a root that cannot be delivered would be slashed.
+        if let Some(most) = self.rules.proof_costs(&profile, None).most_leaves(&self.rules) {
+            let name = "the number of leaves, for the root's proof to fit `max_proof_bytes`,";
+            Refusal::check_range(name, tree.leaves().into(), 1, most.into())?;
+        }
         self.check_stated_funds(signed, &BatchContents::LEAST)?;
         self.backpressure.check_space(Space::Ample)?;
         let start = start_of_next_batch(rollup, &signed.request)?;

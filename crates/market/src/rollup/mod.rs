@@ -114,7 +114,12 @@ impl Rollup {
     pub(crate) fn view(&self) -> RollupView {
         let Rollup { operator, next_sequence, next_final, state, next_cursor, epoch, .. } = *self;
         let (registration, declaration) = (self.registration.clone(), self.next_declaration());
+        let open = (next_final < next_sequence).then(|| Sequence(next_sequence.0 - 1));
+        let open = open.and_then(|it| self.batches.get(&it));
+        let work = open.map(|it| RecentBatches::work_of(&it.manifest)).or(self.recent.work);
         RollupView {
+            latest_leaf_work: work.map(|it| it.0),
+            latest_merge_work: work.map(|it| it.1),
             registration,
             versions: self.versions.clone(),
             offered_to: self.succession.offered_to,

@@ -20,10 +20,15 @@ pub(crate) struct RecentBatches {
 const COST_MEMORY: u64 = 8;
 
 impl RecentBatches {
-    pub(crate) fn add(&mut self, manifest: &PagedManifest, fee: Amount, refund: Amount) {
+    /// Its mean leaf, and its merge.
+    pub(crate) fn work_of(manifest: &PagedManifest) -> (Work, Work) {
         let leaves = manifest.leaves.iter().map(|leaf| leaf.work.0);
         let mean_leaf = leaves.fold(0, u64::saturating_add) / manifest.leaves.len() as u64;
-        self.work = Some((Work(mean_leaf), manifest.merge_work));
+        (Work(mean_leaf), manifest.merge_work)
+    }
+
+    pub(crate) fn add(&mut self, manifest: &PagedManifest, fee: Amount, refund: Amount) {
+        self.work = Some(Self::work_of(manifest));
         for (sum, sample) in [(&mut self.escrowed, fee.0), (&mut self.earned, fee.0 - refund.0)] {
             sum.0 = (sum.0 - sum.0 / COST_MEMORY).saturating_add(sample);
         }

@@ -418,3 +418,22 @@ fn a_rollup_takes_the_recursive_stand_in_only_while_spans_are_on_and_then_keeps_
     world.amend(&[set("max_span_height", 0)]);
     world.order(OPERATOR, change(tern(0), 9)).unwrap();
 }
+
+#[test]
+fn a_batch_is_refused_if_its_root_must_carry_more_seals_than_can_be_delivered() {
+    let (mut genesis, recursive) = (genesis(Policy::Race), StandIn::recursive_name());
+    genesis.systems.insert(recursive);
+    genesis.rules.max_proof_bytes = StandIn::most_carried_bytes(160);
+    let mut world = World::starting_from(&genesis, 1);
+    let mut terms = registration(tern(0).rollup, 1);
+    terms.profile = coppice_proof::StandInSettings::new(LEAF, MERGE).profile(terms.profile.depth);
+    terms.profile.system = recursive;
+    world.order(OPERATOR, Instruction::Register(terms)).unwrap();
+    let refusal = |rollup, leaves| {
+        let query =
+            QuoteQuery { tree: coppice_proof::Tree::new(leaves), ..QuoteQuery::new(rollup, 1) };
+        world.market.quote(&query).unwrap().refusal.filter(|it| it.code == "out_of_range")
+    };
+    assert!(refusal(tern(0).rollup, 161).unwrap().message.contains("between 1 and 160"));
+    assert_eq!(refusal(tern(0).rollup, 160), None);
+}

@@ -58,3 +58,13 @@ fn a_stolen_key_can_be_revoked_however_full_the_disks_are() {
         assert_eq!(world.order(ADA, instruction), Err(Refusal::OUT_OF_SPACE), "but only once");
     }
 }
+
+#[test]
+fn a_prover_can_leave_however_full_the_disks_are() {
+    let mut world = World::new(Policy::Timeout, 1);
+    world.order(ADA, Stake(Amount(100))).unwrap();
+    report(&mut world, &COORDINATORS, Space::Full);
+    assert_eq!(world.order(ADA, Unbond(Amount(1))), Err(Refusal::OUT_OF_SPACE), "not bit by bit");
+    world.order(ADA, Unbond(world.market.account(ADA).stake)).unwrap();
+    assert_eq!(world.order(ADA, Stake(Amount(100))), Err(Refusal::OUT_OF_SPACE), "and only once");
+}

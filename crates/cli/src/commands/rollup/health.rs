@@ -72,9 +72,12 @@ impl Health {
         let latest = batches.first().map(|it| it.record.admission);
         let cost = match batches.first() {
             None if !has_final_batches => quoted_cost(client, name).await,
-            latest => latest.map(|it| {
-                present_cost(&it.record, &rollup, &genesis.first_rules(), &rulebook.amendments)
-            }),
+            None => None,
+            Some(BatchView { record, .. }) => {
+                let rules = (&genesis.first_rules(), &rulebook.amendments[..]);
+                let handling_fee = present_handling_fee(record, &rollup, rules);
+                Some(present_fee(client, record, &rollup).await?.saturating_add(handling_fee))
+            }
         };
         let newest_final = batches.iter().map(|it| it.record).find(|it| it.finality.is_some());
         let last_final = newest_final.map(|it| it.admission.batch.sequence);
@@ -164,37 +167,44 @@ impl Health {
     }
 }
 
-/// What a `batch` would cost under the rules in force. Its record lacks its work and its witnesses, so
-/// each part of what it paid is scaled by how the `amendments` have since changed that part's price.
-fn present_cost(
+/// What the rollup's latest `batch` would escrow now, at the price that the load has set.
+async fn present_fee(
+    client: &Client,
     batch: &BatchRecord,
     rollup: &RollupView,
-    first_rules: &Rules,
-    amendments: &[AgreedAmendment],
+) -> Result<Amount, Error> {
+    let query = QuoteQuery {
+        tree: Some(batch.admission.tree),
+        leaf_work: rollup.latest_leaf_work,
+        merge_work: rollup.latest_merge_work,
+        ..QuoteQuery::new(rollup.registration.name, batch.data.size)
+    };
+    match client.quote(query).await {
+        Err(Error::Api(_)) => Ok(batch.admission.fee),
+        quote => Ok(quote?.fee),
+    }
+}
+
+/// What a `batch` would burn under the rules in force. Its record lacks its witnesses, so what it paid is
+/// scaled by how the `amendments` have since changed the fee for the rest.
+fn present_handling_fee(
+    batch: &BatchRecord,
+    rollup: &RollupView,
+    (first_rules, amendments): (&Rules, &[AgreedAmendment]),
 ) -> Amount {
-    let Admission { admitted_at, fee, handling_fee, tree, .. } = batch.admission;
+    let Admission { admitted_at, handling_fee, tree, .. } = batch.admission;
     let is_later = |it: &AgreedAmendment| match it.status {
         AmendmentStatus::InForce { since, .. } => since > admitted_at,
         AmendmentStatus::Pending | AmendmentStatus::Cancelled => false,
     };
-    let Some(earlier) = amendments.iter().position(is_later) else {
-        return fee.saturating_add(handling_fee);
-    };
+    let Some(earlier) = amendments.iter().position(is_later) else { return handling_fee };
     let version = rollup.versions.iter().rfind(|it| it.from <= rollup.next_sequence);
     let declaration = version.map_or(rollup.declaration, |it| it.declaration);
-    let profile = rollup.next_profile();
     let [then, now] = [&amendments[..earlier], amendments].map(|amendments| {
         let rules = first_rules.clone().amended_by(amendments);
-        let deposit = rules.deposit(&profile, declaration, tree.jobs() as u64);
-        [deposit, rules.price, rules.handling_fee(&profile, tree, declaration, batch.data.size)]
+        rules.handling_fee(&rollup.next_profile(), tree, declaration, batch.data.size)
     });
-    let deposit = then[0].min(fee);
-    let paid = [deposit, fee.saturating_sub(deposit), handling_fee];
-    let parts = paid.into_iter().zip(then).zip(now).map(|((paid, then), now)| match then {
-        Amount::ZERO => now,
-        _ => paid.scaled(now.0, then.0),
-    });
-    parts.fold(Amount::ZERO, Amount::saturating_add)
+    if then == Amount::ZERO { now } else { handling_fee.scaled(now.0, then.0) }
 }
 
 /// What a batch costs with the tree and work of the rollup's terms, and no data. That needs no history.

@@ -32,6 +32,9 @@ pub(super) fn cost(
         // A thief must never keep its power. This happens once for each key that was named.
         Instruction::Authorize(None) if account.hot_key.is_some() => (Amount::ZERO, Space::Full),
         Instruction::RevokeHotKey(_) => (Amount::ZERO, Space::Full),
+        // An amendment's notice runs on while the disks are full, and lets every prover leave first. Staking
+        // needs space, so this happens once for each account, and again only after a bond has come back.
+        Instruction::Unbond(_) if is_a_way_out(instruction, account) => (Amount::ZERO, Space::Full),
         Instruction::Stake(_)
         | Instruction::Unbond(_)
         | Instruction::Withdraw(_)
