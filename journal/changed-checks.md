@@ -48,3 +48,5 @@ Each change to an existing test, judge or scenario since release 0.4.0 has a row
 | `3cd2e2b1`, `c1de5dc8` | The mutant `lacks-the-latest-sheet` | Tests that miss a market which only lacks the sheet. The mutant now also lets one serve whose sheet differs while its pending sheet is unsure, so it may be caught for that alone | The old line is gone. `3cd2e2b1` planted the old bug exactly, but its text occurs twice. At the new place, give `None` only for `ChainComparison::Ahead`, and else `judge(false).await` | weaker: put it back. `e9717e98` does as the reader advised, and has not been read itself |
 | `72de30ca` | `a_burst_on_thin_lines_causes_no_election…`, whose seed, load and limits are unchanged | Nothing new, but its pass is luck: one seed in four has an election, with or without doubts | The product's change stands on its own, but only deals the run anew and fixes no election. The known issues say so. A failing seed, marked as expected to fail, is still owed | as strict |
 | `87ed0dc1` | The simulated target is loaded for 280 s, all of its outage, and not for 200 s | The load is heavier, but the test of `giant` is expected to fail, so the change keeps it green | At 200 s it had stopped failing. At 280 s `coppice sim` has 56% of `giant` on time. The test itself was not run again | not read yet |
+| `28c72c36` | `a_sole_member_needs_its_operator_after_a_reboot_and_for_a_copy_of_its_data` plays a reboot by replacing the anchor's file, and not by deleting the seal | Nothing. No assertion changed | A missing seal now means a copy. Both break the stamp, as a reboot does | not yet read |
+| `4c68ce58` | The watcher's table of words: members far ahead of a current Ethereum node, with nobody vouching, must raise `unseen`. Before, they had to raise nothing | An alarm where there was none. The old row's silence is still required of a node that may lag | That row was the bug | not yet read |

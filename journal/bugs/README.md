@@ -101,8 +101,9 @@ The outside cases that they name were scripts for real processes. Commit `388aef
 - [One crash of its backend ends the stream of `rollup serve`, as if for good](serve-quits-on-a-backend-crash.md)
 - [A backend that is broken for 30 s has a sound batch shown as failing](broken-backend-blames-the-program.md)
 - [`rollup check` counts the balance at a price that has since risen](check-ignores-the-price.md)
-- [One lying coordinator can still mislead the command line in four ways](one-liar-and-the-command-line.md)
+- [One lying coordinator could mislead the command line in four ways](one-liar-and-the-command-line.md)
 - [An amendment's notice runs out while full disks refuse every unbonding](notice-runs-on-full-disks.md)
+- [A batch was accepted whose root's proof could not be delivered](root-too-long-to-deliver.md)
 - [After an outage, late batches became final by the old time, and were on time for good](final-by-the-old-time.md)
 - [The watcher raised no alarm if the thieves switched their nodes off, or Ethereum did not finalize](watcher-misses-a-theft.md)
 - [One member's faults made the watcher tell the guardian to end an honest network](watcher-denies-a-true-sheet.md)
@@ -226,6 +227,8 @@ The outside cases that they name were scripts for real processes. Commit `388aef
 - [Stray errors kept deposits from being credited](stray-errors-stop-deposits.md)
 - [With every history store out, a number that is used again needs its epoch](store-outage-stops-a-replacement.md)
 - [A command whose sends are all refused as underpriced waits for ever](underpriced-for-ever.md)
+- [`bridge relay` ended if its Ethereum node was down as it started](relay-starts-before-its-node.md)
+- [After a crash, `rollup serve` hid a batch that lacked its witnesses](lost-witnesses-unnoticed.md)
 - [A backend whose executions hang is never restarted](stuck-execution-never-mended.md)
 - [On full disks every node stops, with open batches and ballast left](full-disks-stop-history.md)
 - [`resume` and `worker revoke` fail on a full disk on which the node would serve](resume-on-a-full-disk.md)
