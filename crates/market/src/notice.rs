@@ -15,6 +15,11 @@ impl Market {
         self.rollups.find_batch(batch).is_some() && self.scheduler.is_tight(batch)
     }
 
+    /// When a batch was sealed, unless only history knows it.
+    pub fn sealed_at(&self, batch: BatchId) -> Option<crate::Timestamp> {
+        Some(self.rollups.find_batch(batch)?.record.sealed_at)
+    }
+
     /// Whether the `rollup`'s next batch would be [tight](Self::is_tight), if it had this `tree`.
     pub fn would_be_tight(&self, rollup: RollupName, tree: Tree) -> bool {
         let terms =

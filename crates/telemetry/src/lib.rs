@@ -8,6 +8,7 @@
 //!
 //! Health never depends on other machines. Restarting a node that has lost its peers helps nobody.
 
+mod histograms;
 mod process;
 mod scrape;
 mod scraper;
@@ -32,6 +33,7 @@ use tokio::net::TcpListener;
 use tokio::sync::Semaphore;
 use tokio::time::{sleep, timeout};
 
+pub use crate::histograms::Histograms;
 pub use crate::scrape::Scrape;
 use crate::scraper::Scraper;
 pub use crate::version::{set_version, version};

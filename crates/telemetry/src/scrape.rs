@@ -9,6 +9,8 @@ use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
 use prometheus_client::metrics::histogram::Histogram;
 use prometheus_client::registry::Registry;
 
+use crate::Histograms;
+
 type Label = [(&'static str, String); 1];
 
 /// Collects values at the moment of a scrape, so that nothing has to be kept up to date for it.
@@ -66,6 +68,11 @@ impl Scrape {
     /// A histogram that the program keeps.
     pub fn histogram(&mut self, name: &str, help: &str, histogram: &Histogram) {
         self.0.register(name, help, histogram.clone());
+    }
+
+    /// The same with labels.
+    pub fn histograms<const N: usize>(&mut self, name: &str, help: &str, all: &Histograms<N>) {
+        self.0.register(name, help, all.family.clone());
     }
 
     /// Every value so far, as Prometheus reads it.

@@ -12,6 +12,7 @@ pub mod blobs;
 mod check;
 pub mod disk;
 mod gauge;
+mod hops;
 pub mod link;
 mod local;
 mod port;
@@ -27,6 +28,7 @@ pub use self::api::{
 };
 pub use self::check::{Amended, Backends, CheckLoad, Checker, Checkers};
 pub use self::gauge::{Claim, Duty, Gauge, Threshold};
+pub use self::hops::{Cargo, Hop, Hops};
 pub use self::local::{LocalWorker, Parts};
 pub use self::port::Port;
 pub use self::process::Process;

@@ -22,7 +22,7 @@ use crate::disk::{DiskFailure, Segments};
 use crate::staging::{self, Staged, Staging};
 use crate::transfers::Transfers;
 use crate::{
-    Abstention, Checked, Checkers, Gauge, Lane, Origin, Source, Sweep, ThreadPool, Threshold,
+    Abstention, Checked, Checkers, Gauge, Hops, Lane, Origin, Source, Sweep, ThreadPool, Threshold,
     Transport, Worker, WorkerStatus,
 };
 
@@ -64,6 +64,8 @@ pub struct LocalWorker {
     pub gauge: Arc<Gauge>,
     /// Its checkers.
     pub checkers: Arc<Checkers>,
+    /// The times that this process has taken.
+    pub hops: Hops,
     name: MachineName,
     address: Option<String>,
     staging: Mutex<Staging>,
@@ -89,6 +91,7 @@ impl LocalWorker {
             blobs: Arc::new(blobs),
             gauge,
             checkers,
+            hops: Hops::default(),
             name,
             address,
             staging: Mutex::default(),

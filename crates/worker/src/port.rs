@@ -35,7 +35,8 @@ use tonic::{Request, Response, Status, Streaming};
 use tower::ServiceExt;
 
 use crate::{
-    Answer, Coordinator, Lane, LocalWorker, LocatedInputs, LocatedPush, Origin, Process, Screening,
+    Answer, Cargo, Coordinator, Hop, Lane, LocalWorker, LocatedInputs, LocatedPush, Origin,
+    Process, Screening,
 };
 
 /// The memory for uploads that have come whole, and that the market has yet to decide.
@@ -136,11 +137,16 @@ fn check_length(request: &SignedRequest) -> Result<(), ApiError> {
 }
 
 /// Fills in the blobs that the coordinator left out. Each is checked against its digest.
-async fn complete(worker: &LocalWorker, located: LocatedInputs) -> Result<JobInputs, ApiError> {
+async fn complete(
+    worker: &LocalWorker,
+    located: LocatedInputs,
+    cargo: Cargo,
+) -> Result<JobInputs, ApiError> {
     let mut inputs = located.inputs.ok_or_else(|| ApiError::unavailable("no inputs came"))?;
     let pull = |(blob, sources)| worker.obtain(blob, Origin::Pulled(sources, Lane::Proofs));
-    let pulled = try_join_all(located.blobs.into_iter().map(pull)).await;
-    let pulled = pulled.map_err(ApiError::unavailable)?;
+    let pulled = try_join_all(located.blobs.into_iter().map(pull));
+    let pulled =
+        worker.hops.time(Some(cargo), Hop::Gather, pulled).await.map_err(ApiError::unavailable)?;
     inputs.blobs_mut().into_iter().zip(pulled).for_each(|(gap, bytes)| *gap = bytes);
     Ok(inputs)
 }
@@ -170,7 +176,7 @@ impl Pushes {
         let read = move |LocatedPush { job, inputs, notice }| {
             let (process, visitor, size) = (process.clone(), visitor.clone(), inputs.size);
             (size, async move {
-                let inputs = complete(&process.worker, inputs).await?;
+                let inputs = complete(&process.worker, inputs, Cargo::PushedInputs).await?;
                 visitor.credit(size - size / DISCOUNT);
                 process.input_reads.inc();
                 Ok(PushedInputs { job, inputs, notice }.to_wire())
@@ -263,7 +269,10 @@ impl Call {
                 answer = process.uplink.inputs(demand, job, true).await?;
             }
             match answer.outcome {
-                Ok(located) => Ok((answer.era, Ok(complete(&process.worker, located).await?))),
+                Ok(located) => Ok((
+                    answer.era,
+                    Ok(complete(&process.worker, located, Cargo::FetchedInputs).await?),
+                )),
                 Err(refusal) => Ok((answer.era, Err(refusal))),
             }
         };

@@ -114,6 +114,7 @@ impl Monitored for Process {
         let Process { worker, uplink, genesis, .. } = self;
         let (status, disk) = (worker.status(), worker.gauge.capacity());
         worker.checkers.built_in.measure(&genesis.rules, scrape);
+        worker.hops.measure(scrape);
         let is_linked = uplink.outage().is_none();
         scrape.flag("coppice_worker_linked", "It has a link to its coordinator", is_linked);
         scrape.flag("coppice_worker_draining", "It is about to stop", status.is_draining);

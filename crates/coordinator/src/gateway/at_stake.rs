@@ -8,9 +8,10 @@ use coppice_market::{Amount, FarmSize, Preview};
 use coppice_proof::Address;
 use coppice_protocol::log::Request;
 use coppice_protocol::{Action, ApiError, SignedRequest};
-use coppice_worker::Screening;
+use coppice_worker::{Hop, Screening};
 
 use super::Writes;
+use crate::vetting::cargo;
 
 impl Writes {
     /// The account and role behind a staked prover's hello, or behind a claim, a give-back, a delivery, a
@@ -60,7 +61,9 @@ impl Writes {
             Screening::Awaited(signed.request.blob, signed.account, self.farm_size(signed.account))
         };
         // Only an answer to the client needs a majority's confirmation.
-        if let Ok(None) = self.replica.serve(self.screen(&request)).await {
+        let cargo = self.replica.look(|market| cargo(&request, market)).await;
+        let screened = self.storage.workers.hops().time(cargo, Hop::Screen, self.screen(&request));
+        if let Ok(None) = self.replica.serve(screened).await {
             return Ok(awaited());
         }
         let arrival = self.replica.answer(self.screen(&request)).await?;

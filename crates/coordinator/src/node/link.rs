@@ -10,7 +10,9 @@ use coppice_proof::{Address, JobId, MachineName};
 use coppice_protocol::era_header::{self, PresentEra};
 use coppice_protocol::log::Request;
 use coppice_protocol::{ApiError, Hello, ProofUpload, SignedRequest};
-use coppice_worker::{Answer, Coordinator, LocatedInputs, LocatedPush, Screening, Worker, link};
+use coppice_worker::{
+    Answer, Cargo, Coordinator, Hop, LocatedInputs, LocatedPush, Screening, Worker, link,
+};
 use tokio::io::{AsyncRead, AsyncWrite};
 
 use super::Node;
@@ -123,8 +125,10 @@ impl Coordinator for Linked {
         job: JobId,
         has_room: bool,
     ) -> Result<Answer<LocatedInputs>, ApiError> {
-        let Answer { era, outcome } =
-            self.answer(demand, self.node.reads.locate_inputs(job, has_room)).await?;
+        let located = self.node.reads.locate_inputs(job, has_room);
+        let located =
+            self.node.workers().hops().time(Some(Cargo::FetchedInputs), Hop::Locate, located);
+        let Answer { era, outcome } = self.answer(demand, located).await?;
         let too_long = || ApiError::unavailable("this leaf is too long for a link");
         Ok(Answer { era, outcome: outcome.transpose().ok_or_else(too_long)? })
     }
@@ -141,7 +145,9 @@ impl Coordinator for Linked {
                 return Ok(None);
             }
             let Push { job, inputs, row } = queue.next().await?;
-            let inputs = self.node.reads.locate_pushed(inputs, &row).await.ok();
+            let inputs = self.node.reads.locate_pushed(inputs, &row);
+            let hops = self.node.workers().hops();
+            let inputs = hops.time(Some(Cargo::PushedInputs), Hop::Locate, inputs).await.ok();
             Ok(inputs.map(|inputs| LocatedPush { job, inputs, notice: row.notice.clone() }))
         };
         self.answer(demand, next).await

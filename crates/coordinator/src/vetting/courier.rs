@@ -13,7 +13,7 @@ use bytes::Bytes;
 use coppice_proof::Address;
 use coppice_protocol::balance::Transfer;
 use coppice_protocol::codec;
-use coppice_worker::{Source, until_sent};
+use coppice_worker::{Cargo, Hop, Source, until_sent};
 use futures::FutureExt;
 use futures::future::join_all;
 use tokio::sync::{Semaphore, SemaphorePermit};
@@ -100,7 +100,7 @@ impl Courier {
         packed: Option<Bytes>,
         settled: impl Future,
     ) -> Option<Report> {
-        let mut settled = pin!(settled);
+        let (mut settled, began) = (pin!(settled), Instant::now());
         let (_room, is_set_aside) = tokio::select! {
             biased;
             room = self.room_for(group) => room,
@@ -110,7 +110,7 @@ impl Courier {
         let call = async {
             match packed {
                 Some(parcel) => self.send(parcel).await,
-                None => self.push_and_send(group, is_set_aside).await,
+                None => self.push_and_send(group, is_set_aside, began).await,
             }
         };
         let Some((answer, waited)) = tokio::time::timeout(PATIENCE, call).await.ok()? else {
@@ -172,14 +172,16 @@ impl Courier {
         &self,
         group: &Group,
         is_set_aside: bool,
+        began: Instant,
     ) -> Option<(Bytes, Option<Duration>)> {
         let cases = || group.cases.iter();
         let whole = self.book_whole(group).await;
         let (mut targets, mut pushes) = (Vec::new(), Vec::new());
-        for (case, had_spread) in cases().zip(&group.has_spread) {
+        for ((case, had_spread), &cargo) in cases().zip(&group.has_spread).zip(&group.cargoes) {
             let target = self.target(case, *had_spread || is_set_aside, whole.as_ref()).await;
+            self.gatherer.workers.hops().note(cargo, Hop::Room, began.elapsed());
             targets.push(target.as_ref().map(|(to, _)| to.clone()));
-            pushes.extend(target.map(|(to, transfer)| self.push(case, to, transfer)));
+            pushes.extend(target.map(|(to, transfer)| self.push(case, cargo, to, transfer)));
         }
         let due_at = Instant::now() + LONGEST_ROUND_TRIP + time_for_bytes(group.bytes());
         let overdue = || targets.iter().any(Option::is_some).then(|| due_at.elapsed());
@@ -236,10 +238,16 @@ impl Courier {
     }
 
     /// Says how long the push waited, if it arrived. The log's acceptance of a placed blob ends its push.
-    async fn push(&self, case: &Case, to: Source, transfer: Option<Transfer>) -> Option<Duration> {
+    async fn push(
+        &self,
+        case: &Case,
+        cargo: Option<Cargo>,
+        to: Source,
+        transfer: Option<Transfer>,
+    ) -> Option<Duration> {
         let Gatherer { replica, workers, strain, .. } = &*self.gatherer;
         let (from, blob) = (case.worker(workers), case.body.blob());
-        let push = from.worker.push(blob, to, self.grouping.push_lane);
+        let (push, began) = (from.worker.push(blob, to, self.grouping.push_lane), Instant::now());
         let timer = self.is_for_proofs().then(|| strain.time_push(self.peer, blob.size));
         let pushed = if has_majority_copies(&case.request) {
             let check_state = replica.holdings.lock().check_state(&case.request)?;
@@ -249,6 +257,9 @@ impl Courier {
         };
         transfer.filter(|_| pushed.is_err()).inspect(Transfer::fail);
         timer.filter(|_| pushed.is_ok()).into_iter().for_each(|timer| timer.arrived());
-        pushed.ok().map(Duration::from)
+        let waited = Duration::from(pushed.ok()?);
+        workers.hops().note(cargo, Hop::PushWait, waited);
+        workers.hops().note(cargo, Hop::Push, began.elapsed().saturating_sub(waited));
+        Some(waited)
     }
 }

@@ -102,7 +102,10 @@ impl Gatherer {
                 |it: &Waiting| !it.holders.is_empty() || holdings.has_spread(&it.case.request, 0);
             waiting.iter().map(|it| (it.case.clone(), has_spread(it))).collect()
         };
-        (Group::new(cases, duties, &self.workers), parts)
+        (
+            Group::new(cases, waiting.iter().map(|it| it.cargo).collect(), duties, &self.workers),
+            parts,
+        )
     }
 
     /// The longest that a group may go to a bare majority only.

@@ -49,6 +49,7 @@ mod widening;
 use coppice_market::{Market, UploadTarget};
 use coppice_protocol::SignedRequest;
 use coppice_protocol::log::{Attestation, NodeSigned, Request};
+use coppice_worker::Cargo;
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::budget::Budget;
@@ -84,6 +85,16 @@ fn is_tight(request: &Request, market: &Market) -> bool {
         Some(batch) => market.is_to_come(batch) || market.is_tight(batch),
         None => request.for_lease().is_some_and(|it| market.is_tight(it.lease.job.batch)),
     }
+}
+
+/// What a request brings, if that is placed.
+pub(crate) fn cargo(request: &Request, market: &Market) -> Option<Cargo> {
+    has_majority_copies(request).then(|| match (request, is_tight(request, market)) {
+        (Request::Upload(_), true) => Cargo::TightWitness,
+        (Request::Upload(_), false) => Cargo::Witness,
+        (_, true) => Cargo::TightProof,
+        (_, false) => Cargo::Proof,
+    })
 }
 
 /// One coordinator's answer to a group.

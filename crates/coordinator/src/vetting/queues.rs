@@ -14,11 +14,11 @@ use coppice_proof::{Address, SystemName};
 use coppice_protocol::ApiError;
 use coppice_protocol::log::Request;
 use tokio::sync::{mpsc, oneshot};
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::gather::Waiting;
 use super::grouping::Grouping;
-use super::{Case, Examiner, Gatherer, Ruling, Turn, has_majority_copies, is_tight};
+use super::{Case, Examiner, Gatherer, Ruling, Turn, cargo, has_majority_copies, is_tight};
 use crate::replica::Replica;
 
 const QUEUE: usize = 8_192;
@@ -99,9 +99,13 @@ impl Queues {
         let appraise = |market: &Market| {
             let holders =
                 has_majority_copies(&case.request).then(|| arrival_holders(&case.request, market));
-            (is_tight(&case.request, market), holders.unwrap_or_default())
+            (
+                is_tight(&case.request, market),
+                cargo(&case.request, market),
+                holders.unwrap_or_default(),
+            )
         };
-        let (is_tight, holders) = self.replica.look(appraise).await;
+        let (is_tight, cargo, holders) = self.replica.look(appraise).await;
         let queue = match &case.request {
             Request::Submit(_) => batches,
             Request::Upload(_) if is_tight => &self.tight_witnesses,
@@ -110,7 +114,16 @@ impl Queues {
             _ => proofs,
         };
         let (ruling, ruled) = oneshot::channel();
-        let waiting = Waiting { case, spare, is_tight, holders, ruling, _turn: turn };
+        let waiting = Waiting {
+            case,
+            spare,
+            is_tight,
+            cargo,
+            queued_at: Instant::now(),
+            holders,
+            ruling,
+            _turn: turn,
+        };
         if let Err(refused) = queue.try_send(waiting) {
             let reason = ApiError::busy("too much is waiting to be vetted");
             return Err(self.turn_away(refused.into_inner().case, reason).await);

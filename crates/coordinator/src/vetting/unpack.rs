@@ -3,17 +3,17 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use coppice_market::Preview;
+use coppice_market::{Market, Preview};
 use coppice_proof::Address;
 use coppice_protocol::log::{MAX_GROUP, Request};
 use coppice_protocol::{Opener, SignedRequest, codec};
-use coppice_worker::{Lane, Origin};
+use coppice_worker::{Hop, Lane, Origin};
 use futures::future::join_all;
 use tokio::time::timeout;
 
 use super::examine::CATCH_UP;
 use super::group::{Carriage, Duties, Parcel};
-use super::{Case, Examiner, Report, has_majority_copies};
+use super::{Case, Examiner, Report, cargo, has_majority_copies};
 use crate::replica::Opinion;
 use crate::storage::{Body, Content};
 
@@ -72,15 +72,17 @@ impl Examiner {
                 (Some(workers.next()), Origin::Pulled(sources, lane))
             }
         };
-        let at = if is_placed {
+        let (at, cargo) = if is_placed {
             // Once the log has accepted a placed blob, that blob has its holders.
-            let preview = self.replica.look(|market| self.replica.preview(&request, market)).await;
+            let appraise = |it: &Market| (self.replica.preview(&request, it), cargo(&request, it));
+            let (preview, cargo) = self.replica.look(appraise).await;
             matches!(preview, Ok(Preview::Vet(_))).then_some(())?;
-            workers.holder(blob).or(at)?
+            (workers.holder(blob).or(at)?, cargo)
         } else {
-            workers.built_in_handle()
+            (workers.built_in_handle(), None)
         };
-        let body = Box::pin(workers.fetch(at, blob, origin)).await?;
+        let body = Box::pin(workers.fetch(at, blob, origin));
+        let body = workers.hops().time(cargo, Hop::Receive, body).await?;
         Some(Arc::new(Case { sealed, request, body }))
     }
 }

@@ -41,6 +41,7 @@ impl Monitored for Node {
         }
         self.core.checkers.built_in.measure(&self.genesis().rules, scrape);
         self.core.replica.activity.measure(scrape);
+        self.workers().hops().measure(scrape);
         bridge::measure(&self.core.replica, scrape);
         // A market that is out of date would raise alarms about batches that are long final.
         if self.core.replica.is_in_service() {

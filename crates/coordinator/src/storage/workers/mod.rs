@@ -25,7 +25,9 @@ use coppice_proof::{Digest, MachineName, SpanTask};
 use coppice_worker::blobs::Lookup;
 use coppice_worker::blobs::{Content, WHOLE};
 use coppice_worker::link::MAX_WORKERS;
-use coppice_worker::{Abstention, Checked, LocalWorker, Origin, Source, Worker, WorkerStatus};
+use coppice_worker::{
+    Abstention, Checked, Hops, LocalWorker, Origin, Source, Worker, WorkerStatus,
+};
 use futures::stream::{FuturesUnordered, StreamExt};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
@@ -243,6 +245,11 @@ impl Workers {
         state.remote.insert(state.last_number, Remote { name, worker, told: Default::default() });
         self.changed.notify_one();
         Ok(Attachment { workers: self.clone(), handle })
+    }
+
+    /// The times that this process has taken.
+    pub(crate) fn hops(&self) -> &Hops {
+        &self.built_in.hops
     }
 
     pub(crate) fn built_in_handle(&self) -> WorkerHandle {
