@@ -556,6 +556,7 @@ The outside cases that they name were scripts for real processes. Commit `388aef
 ## Tests and tools
 
 - [Six seeds failed by the simulation's own faults](six-seeds-and-their-checks.md)
+- [Three tests of whole clusters failed on a slow disk](tests-on-a-slow-disk.md)
 - [A drill on a starved machine reports `fair_slashes`](starved-provers-in-a-drill.md)
 - [The outside checker blames a farm's stopped machine for an idle fleet](farm-on-an-idle-fleet.md)
 - [The history checker counted an excused lease as live](excused-lease-counted-as-live.md)

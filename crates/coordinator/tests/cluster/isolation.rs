@@ -11,7 +11,9 @@ async fn a_node_left_alone_fails_its_reads_and_ends_its_streams() {
     let mut node =
         CoordinatorClient::connect(cluster.cleartext_urls()[survivor].clone()).await.unwrap();
     let query: proto::LedgerQuery = LedgerQuery::default().to_wire();
-    let mut ledger = node.follow_ledger(query).await.unwrap().into_inner();
+    // A slow sync can take any node out of service for a moment.
+    let follow = async || node.follow_ledger(query.clone()).await.ok();
+    let mut ledger = eventually("a stream of the ledger", follow).await.into_inner();
 
     let others = [1, 2].map(|offset| (survivor + offset) % 3);
     others.iter().for_each(|other| cluster.kill(*other));

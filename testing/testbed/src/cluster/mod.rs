@@ -17,6 +17,7 @@ use coppice_coordinator::Config;
 use coppice_market::{Amount, Instruction};
 use coppice_protocol::{GenesisFile, Key, Member, NodeStatus, RpcUrl};
 use tempfile::TempDir;
+use tokio::sync::{Semaphore, SemaphorePermit};
 use tracing_subscriber::EnvFilter;
 
 use self::host::Host;
@@ -27,12 +28,17 @@ use crate::{PATIENCE, eventually};
 /// What the faucet gives, unless the test says otherwise.
 pub const FUNDS: Amount = Amount(1_000_000_000);
 
+/// How many founders the tests of one process run at once. They share a disk, and each syncs some forty
+/// times a second. Behind a hundred others, a sync on a slow disk outlasts an election's timeout.
+static PLACES_ON_THE_DISK: Semaphore = Semaphore::const_new(36);
+
 /// A network's coordinators, numbered from 0. Dropping it kills them and deletes their disks.
 pub struct Cluster {
     genesis: GenesisFile,
     seats: Vec<Seat>,
     workers: Vec<WorkerSeat>,
     folder: TempDir,
+    places: Option<SemaphorePermit<'static>>,
     /// How its own clients connect.
     pub(crate) dialer: Arc<dyn Dial>,
 }
@@ -90,6 +96,8 @@ impl Builder {
     /// Founds the network, and waits until every node serves.
     pub async fn start(self) -> Cluster {
         let Builder(mut cluster) = self;
+        let places = PLACES_ON_THE_DISK.acquire_many(cluster.seats.len() as u32).await;
+        cluster.places = Some(places.expect("the semaphore is never closed"));
         fs::write(&cluster.seats[0].config.genesis, cluster.genesis.to_toml()).expect("a disk");
         for node in 0..cluster.seats.len() {
             let Seat { key, config, .. } = &cluster.seats[node];
@@ -118,7 +126,8 @@ impl Cluster {
         // No test in real time can wait minutes for a slash.
         genesis.rules.make_good = coppice_market::Span::ZERO;
         genesis.faucet = Some(FUNDS);
-        Builder(Cluster { genesis, seats, workers: Vec::new(), folder, dialer: Arc::new(Tcp) })
+        let (workers, dialer) = (Vec::new(), Arc::new(Tcp));
+        Builder(Cluster { genesis, seats, workers, folder, places: None, dialer })
     }
 
     /// The network's genesis file.
