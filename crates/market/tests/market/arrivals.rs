@@ -174,6 +174,33 @@ fn nobody_is_slashed_for_a_time_of_which_a_majority_has_lost_its_data() {
     }
 }
 
+/// Three are a majority of the five that there were at the claim, and a minority of the seven that follow.
+#[test]
+fn the_losses_of_a_former_majority_excuse_a_staller_only_for_its_own_time() {
+    for is_before_the_growth in [true, false] {
+        let (mut world, ada, _) = two_leases();
+        let lose_data = |world: &mut World| {
+            COORDINATORS[..3].iter().for_each(|&it| reboot(world, it, JournalLoss::Certain));
+        };
+        if is_before_the_growth {
+            lose_data(&mut world);
+        }
+        let members = [&COORDINATORS[..], &[address(211), address(212)]].concat();
+        world.agree(&members);
+        for _ in [Stage::Learning, Stage::Joint] {
+            world.get_ready(&members[3..]);
+            world.wait(Span::seconds(1));
+        }
+        assert_eq!(world.stage(), None);
+        if !is_before_the_growth {
+            lose_data(&mut world);
+        }
+        world.wait(ada.time_allowed + world.market.rules().longest_slash_delay());
+        assert_eq!(world.outcome(&ada) == Some(LeaseOutcome::Excused), is_before_the_growth);
+        assert_eq!(is_slashed(&world, &ada), !is_before_the_growth);
+    }
+}
+
 #[test]
 fn a_staller_is_slashed_though_a_majority_has_lost_its_data_in_turn() {
     let (mut world, ada, _) = two_leases();

@@ -27,12 +27,12 @@ impl World {
         self.apply(self.sign_consent(coordinator, proposal))
     }
 
-    fn agree(&mut self, members: &[Address]) {
+    pub(crate) fn agree(&mut self, members: &[Address]) {
         let proposal = self.propose(members);
         COORDINATORS[2..].iter().for_each(|&it| _ = self.consent(it, &proposal).unwrap());
     }
 
-    fn stage(&self) -> Option<Stage> {
+    pub(crate) fn stage(&self) -> Option<Stage> {
         self.market.membership().stage()
     }
 
@@ -41,7 +41,7 @@ impl World {
         self.apply(Command::Endorse(self.market.membership().latest().digest(), word))
     }
 
-    fn get_ready(&mut self, coordinators: &[Address]) {
+    pub(crate) fn get_ready(&mut self, coordinators: &[Address]) {
         let (serial, stage) = (self.market.membership().latest().serial, self.stage().unwrap());
         if stage == Stage::Joint {
             let old = Vec::from_iter(self.market.membership().present().addresses());

@@ -5,7 +5,7 @@
 //! 1. a majority has [frontiers](crate::clock) past its deadline, with their gaps covered; and
 //! 2. a majority denies each request for which an arrival stands.
 //!
-//! It is never slashed if a majority has lost data at one time since the claim.
+//! It is never slashed if, at one time since the claim, a majority of that time's members has lost data.
 //!
 //! A member denies a request by passing the deadline without an arrival, unless the request could have
 //! arrived in one of its gaps. Each set of members since the claim must agree, for its own period.
@@ -44,15 +44,19 @@ impl<'a> SlashRule<'a> {
         self.quorums().filter_map(|quorum| quorum.reached(earliness)).map(|it| it.0).min()
     }
 
+    /// Each quorum since the claim, with the end of its own part of the time until `end`.
+    fn periods(self, end: LeaseTime) -> impl Iterator<Item = (&'a Quorum, LeaseTime)> {
+        let former = self.frontiers.former_quorums(self.claimed_at);
+        former.map(move |(quorum, until)| (quorum, end.min(*until))).chain([(self.quorum, end)])
+    }
+
     /// Whether a majority of every quorum `agrees`, each about its own part of the time until `end`.
     pub(crate) fn is_agreed(
         self,
         end: LeaseTime,
         agrees: impl Fn(Address, LeaseTime) -> bool,
     ) -> bool {
-        let mut former = self.frontiers.former_quorums(self.claimed_at);
-        self.quorum.is_met(|member| agrees(member, end))
-            && former.all(|(quorum, until)| quorum.is_met(|it| agrees(it, end.min(*until))))
+        self.periods(end).all(|(quorum, end)| quorum.is_met(|member| agrees(member, end)))
     }
 
     /// Whether each request that `member` received by `end` has an arrival, from it or from another holder.
@@ -67,11 +71,13 @@ impl<'a> SlashRule<'a> {
 
     /// Whether a majority has lost data at one time between the claim and `end`, as in a restore of every disk. No
     /// holder may then be left to speak for a request. Of losses in turn, each is covered before the next.
+    /// A former quorum has nothing left to forget once its members' frontiers have passed its period.
     pub(crate) fn has_majority_forgotten(self, end: LeaseTime) -> bool {
-        let losses = |member| self.gaps(member, end).filter(|gap| gap.loss == JournalLoss::Certain);
-        let has_lost =
-            |member, time| losses(member).any(|gap| (gap.from..=gap.until).contains(&time));
-        self.quorums().any(|quorum| {
+        self.periods(end).any(|(quorum, end)| {
+            let losses =
+                |member| self.gaps(member, end).filter(|gap| gap.loss == JournalLoss::Certain);
+            let has_lost =
+                |member, time| losses(member).any(|gap| (gap.from..=gap.until).contains(&time));
             let mut all = quorum.members().into_iter().flat_map(losses);
             all.any(|gap| quorum.is_met(|member| has_lost(member, gap.from)))
         })
