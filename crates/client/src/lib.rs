@@ -65,6 +65,7 @@ mod operator;
 mod orders;
 mod orphans;
 mod own_batches;
+mod pipeline;
 mod programs;
 mod pushes;
 mod quote;

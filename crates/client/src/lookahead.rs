@@ -4,7 +4,7 @@
 //! a majority about a draft that is larger than the batch will be. A batch within that *clearance* is signed and
 //! sent at once. Any other takes its own look. The same questions keep the connections open and the members known.
 //!
-//! A rollup's batches go one after another, so their round trips bound its rate. The look for the next one
+//! Where batches go one after another, their round trips bound the rollup's rate. The look for the next one
 //! therefore begins on one coordinator's word, while a majority is confirming the last.
 //!
 //! A clearance is only advice. If it has gone stale, the batch is refused after it was signed, and
@@ -134,14 +134,19 @@ async fn clear(signer: &Signer, expected: Submission) -> Result<Clearance, Error
         Err(Error::Api(refusal))
             if !refusal.is(RefusalCode::BacklogFull) && expected.data.size > 0 =>
         {
-            Ok(try_join(look(expected), check_at_highest_price(signer, &expected)).await?.0)
+            Ok(try_join(look(expected), check_at_highest_price(signer, &expected, 1)).await?.0)
         }
         answer => answer,
     }
 }
 
-/// Refuses a `draft` that a rise of the price could put beyond its cap or the balance, while its clearance lasts.
-async fn check_at_highest_price(signer: &Signer, draft: &Submission) -> Result<(), Error> {
+/// Refuses a `draft` that a rise of the price could put beyond its cap, while its clearance lasts, or beyond
+/// a balance that has to pay for so many `batches` like it.
+pub(crate) async fn check_at_highest_price(
+    signer: &Signer,
+    draft: &Submission,
+    batches: u64,
+) -> Result<(), Error> {
     let (client, usual) =
         (signer.client().trusting_one(), QuoteQuery::new(draft.batch.rollup, draft.data.size));
     let quote = client.quote(QuoteQuery { tree: draft.tree, ..usual });
@@ -151,7 +156,7 @@ async fn check_at_highest_price(signer: &Signer, draft: &Submission) -> Result<(
         Err(error) if error.is(RefusalCode::UnknownWork) => return Ok(()),
         quote => quote?.highest_fee,
     };
-    let most = account?.balance.min(draft.max_fee.unwrap_or(needed));
+    let most = account?.balance.scaled(1, batches).min(draft.max_fee.unwrap_or(needed));
     if needed > most {
         Err(Error::Api(Refusal::FeeTooHigh { needed, most }.into()))
     } else {

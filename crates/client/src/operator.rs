@@ -5,8 +5,8 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use coppice_market::{
-    Abandon, AbandonReceipt, Admission, BatchRecord, BatchTerms, Instruction, Quote, Refusal,
-    RefusalCode, Registration, Rewind, Timestamp,
+    Abandon, AbandonReceipt, Admission, BatchContents, BatchRecord, BatchTerms, Instruction,
+    MOST_EARLY_BATCHES, Quote, Refusal, RefusalCode, Registration, Rewind, Timestamp,
 };
 use coppice_proof::{
     BatchId, BatchQuery, Blob, CheckError, Epoch, GuestProgram, Profile, RollupName, Sequence,
@@ -19,7 +19,8 @@ use parking_lot::Mutex;
 use crate::finality::{ExpectedProof, in_background};
 use crate::lookahead::Lookahead;
 use crate::own_batches::{Meant, OwnBatches};
-use crate::sending::{Acceptance, BatchOptions, HeadStart};
+use crate::pipeline::{Pipeline, Place};
+use crate::sending::{Acceptance, BatchOptions, HeadStart, Payload};
 use crate::signer::sealed;
 use crate::trusted_profiles::TrustedProfiles;
 use crate::upload_line::SHORT_DEADLINE;
@@ -39,6 +40,7 @@ pub struct Operator {
     next: BatchId,
     trusted: TrustedProfiles,
     lookahead: Lookahead,
+    pipeline: Pipeline,
     /// The final batches that were waited for, and what came with each.
     prefetched: Arc<Mutex<BTreeMap<Sequence, (BatchId, Prefetch)>>>,
     own: Arc<Mutex<OwnBatches>>,
@@ -66,11 +68,15 @@ pub struct VerifiedProof {
 }
 
 impl Operator {
+    /// So many calls of [`Operator::submit_as`] get on side by side. Further ones wait for them.
+    pub const BATCHES_AT_ONCE: usize = 1 + MOST_EARLY_BATCHES as usize;
+
     fn new(signer: Signer, registration: Registration, next: BatchId) -> Self {
         let trusted = TrustedProfiles::new(&registration.profile, &[]);
         let lookahead = Lookahead::start(signer.clone(), next);
         let (prefetched, own) = (Arc::default(), Arc::new(Mutex::new(OwnBatches::before(next))));
-        Self { signer, registration, next, trusted, lookahead, prefetched, own }
+        let pipeline = Pipeline::default();
+        Self { signer, registration, next, trusted, lookahead, pipeline, prefetched, own }
     }
 
     /// Registers a rollup, or carries on with it if this account already did so on these terms.
@@ -205,9 +211,25 @@ impl Operator {
 
     /// Does as [`Operator::submit_sealed`] for a caller that numbers its batches itself, and leaves
     /// [`Operator::next_sequence`] as it is. A repeat of an accepted `batch` gets its admission again.
-    pub async fn submit_as(
+    ///
+    /// To catch up, make the calls for the next numbers in their order, and await them together. Their batches
+    /// are then sent and vetted side by side, and accepted in order. If one fails, so do those behind it.
+    /// That needs each batch's start: give [`BatchOptions::start`], unless the plans name the end states or
+    /// the proof system is built in.
+    pub fn submit_as(
         &self,
         batch: BatchId,
+        sealed_at: Timestamp,
+        options: BatchOptions,
+        transactions: &Transactions,
+        witness: impl Fn(u16) -> Bytes + Send + Sync + 'static,
+    ) -> impl Future<Output = Result<(Admission, WitnessUpload), Error>> {
+        self.submit_at(self.pipeline.join(batch), sealed_at, options, transactions, witness)
+    }
+
+    async fn submit_at(
+        &self,
+        place @ Place { batch, .. }: Place,
         sealed_at: Timestamp,
         options: BatchOptions,
         transactions: &Transactions,
@@ -219,10 +241,28 @@ impl Operator {
         signer.client().upload_line.prepare_for(window);
         let (upload, stage) =
             WitnessUpload::start(signer, (batch, window <= SHORT_DEADLINE), transactions, witness);
-        let head_start =
-            lookahead.take(&submission, signer).await.map(|seen| HeadStart { seen, stage: &stage });
         let look_ahead = |it: &Admission| lookahead.expect_successor(submission, it.end);
-        let admission = signer.settle_batch(submission, &data, head_start, &look_ahead).await?;
+        let contents = BatchContents::of(&data);
+        let payload = |seen: Option<_>, early_start| Payload {
+            head_start: seen.map(|seen| HeadStart { seen, early_start, stage: &stage }),
+            when_told: &look_ahead,
+            passage: Some(&place.own),
+            ..Payload::new(data.bytes(), &contents)
+        };
+        let early = async {
+            let profile = self.expected_profile(batch.sequence);
+            let (start, seen) = place.until_cleared(signer, profile, (submission, &data)).await?;
+            signer.send_early(submission, payload(Some(seen), Some(start))).await
+        };
+        let admission = match Box::pin(place.early(early)).await {
+            Some(admission) => admission,
+            None => {
+                place.outline(submission, &data);
+                let seen = lookahead.take(&submission, signer).await;
+                signer.settle_batch(submission, payload(seen, None)).await?
+            }
+        };
+        place.note_accepted();
         stage.send_replace(Acceptance::Agreed);
         look_ahead(&admission);
         self.own.lock().add(batch, options.tree);
@@ -320,7 +360,7 @@ impl Operator {
         key: &[u8],
     ) -> Result<(), Error> {
         let settings = Settings::with_program(program.blob(), key).map_err(Error::malformed)?;
-        let last = self.trusted.expected(from).unwrap_or(&self.registration.profile);
+        let last = self.expected_profile(from);
         self.pin_profile(from, Profile { settings, ..*last });
         Ok(())
     }
@@ -341,9 +381,7 @@ impl Operator {
         start: State,
         transactions: &Transactions,
     ) -> Result<VerifiedProof, Error> {
-        let systems = self
-            .systems(self.trusted.expected(sequence).unwrap_or(&self.registration.profile))
-            .await?;
+        let systems = self.systems(self.expected_profile(sequence)).await?;
         self.verified_proof_with(systems, sequence, start, transactions).await
     }
 
@@ -419,6 +457,10 @@ impl Operator {
             }
             answer => answer,
         }
+    }
+
+    fn expected_profile(&self, sequence: Sequence) -> &Profile {
+        self.trusted.expected(sequence).unwrap_or(&self.registration.profile)
     }
 
     /// The proof systems, among them that of `profile`, with no backend's program.

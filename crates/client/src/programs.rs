@@ -68,8 +68,7 @@ impl Signer {
             return Ok(());
         }
         let contents = &BatchContents::default();
-        let payload =
-            Payload { data: program.bytes(), contents, head_start: None, when_told: &|_| {} };
+        let payload = Payload::new(program.bytes(), contents);
         self.settle(upload.into(), Some(payload)).await.map(drop)
     }
 

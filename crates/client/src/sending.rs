@@ -1,10 +1,12 @@
 //! What goes with a batch's submission, and how far that has come.
 
+use std::sync::Arc;
+
 use bytes::Bytes;
 use coppice_market::{
     Admission, BatchContents, Blob, LeaseTime, QuoteQuery, Rewind, Submission, Timestamp,
 };
-use coppice_proof::{BatchId, Label, RollupName, State, Tree};
+use coppice_proof::{BatchId, Label, RollupName, State, Transactions, Tree};
 use tokio::sync::watch;
 
 /// What an operator may choose for one batch. To give each of the stand-in's leaves its own work,
@@ -49,6 +51,26 @@ pub(crate) struct Payload<'a> {
     pub(crate) head_start: Option<HeadStart<'a>>,
     /// Hears one coordinator's word that the batch is admitted, before a majority has confirmed it.
     pub(crate) when_told: &'a (dyn Fn(&Admission) + Sync),
+    /// Is told when the batch has left, so that the next may follow.
+    pub(crate) passage: Option<&'a watch::Sender<Passage>>,
+}
+
+impl<'a> Payload<'a> {
+    pub(crate) fn new(data: &'a Bytes, contents: &'a BatchContents) -> Self {
+        Self { data, contents, head_start: None, when_told: &|_| {}, passage: None }
+    }
+}
+
+/// What the batch behind one knows of it.
+#[derive(Debug, Default)]
+pub(crate) struct Passage {
+    /// The batch as it will be signed.
+    pub(crate) outline: Option<Arc<(Submission, Transactions)>>,
+    /// Whether a connection has taken its last byte.
+    pub(crate) has_left: bool,
+    pub(crate) is_accepted: bool,
+    /// Whether its call has ended, in any way.
+    pub(crate) is_over: bool,
 }
 
 /// What a majority has shown at a look. A signature lasts for a minute from then, and a batch's only
@@ -64,6 +86,8 @@ pub(crate) struct Seen {
 #[derive(Clone, Copy)]
 pub(crate) struct HeadStart<'a> {
     pub(crate) seen: Seen,
+    /// What an [early](crate::pipeline) batch is signed with.
+    pub(crate) early_start: Option<State>,
     /// Is told when the batch has left, and when one coordinator says that it is admitted.
     pub(crate) stage: &'a watch::Sender<Acceptance>,
 }

@@ -16,14 +16,16 @@
 
 use std::sync::atomic::Ordering;
 
-use coppice_market::{AccountView, BatchContents, LeaseTime, Receipt, RefusalCode, Submission};
+use coppice_market::{
+    AccountView, Admission, BatchContents, LeaseTime, Receipt, RefusalCode, Submission,
+};
 use coppice_protocol::{AccountQuery, Action, ApiError, Draft, ErrorCode, SignedRequest, Wire};
 use futures::future::try_join;
 use tokio::time::Instant;
 
 use crate::expiry::expiry;
 use crate::read::batch_view;
-use crate::sending::{Acceptance, Payload, Seen};
+use crate::sending::{Acceptance, HeadStart, Payload, Seen};
 use crate::transport::{Progress, Stub, decode};
 use crate::write::upload;
 use crate::{Client, Error, Signer};
@@ -101,8 +103,12 @@ impl Signer {
             answer = Box::pin(self.look_send_and_confirm(&action, payload, is_heavy)).await;
         }
         self.spending.fetch_add(matches!(action, Action::Order(_)).into(), Ordering::Relaxed);
+        // An early batch was signed in spite of its gap.
+        let may_close = |it: &ApiError| {
+            it.is(RefusalCode::SequenceGap) && self.doubts.lock().expiry(&action).is_some()
+        };
         match answer {
-            Err(Error::Api(it)) if !is_final(&it) => {
+            Err(Error::Api(it)) if !is_final(&it) || may_close(&it) => {
                 let may_apply = Box::pin(self.may_yet_apply(&action)).await;
                 Err(if may_apply { Error::Unsettled(it) } else { Error::Api(it) })
             }
@@ -115,6 +121,19 @@ impl Signer {
             }
             Err(_) => answer,
         }
+    }
+
+    /// Sends a batch ahead of its turn. Anything but a majority's receipt leaves it in doubt, for [`Signer::settle`].
+    pub(crate) async fn send_early(
+        &self,
+        submission: Submission,
+        payload: Payload<'_>,
+    ) -> Option<Admission> {
+        let action = submission.into();
+        let answer = Box::pin(self.look_send_and_confirm(&action, Some(payload), false)).await;
+        let Ok(Receipt::Admitted(admission)) = answer else { return None };
+        self.doubts.lock().remove(&action);
+        Some(admission)
     }
 
     async fn look_send_and_confirm(
@@ -133,6 +152,8 @@ impl Signer {
         let network = self.client().network().await?;
         let request = match *action {
             Action::Submit(batch) => {
+                let early_start = payload.and_then(|it| it.head_start?.early_start);
+                let batch = Submission { start: batch.start.or(early_start), ..batch };
                 SignedRequest::batch(&self.key, network, self.account(), batch, expiry, seen.nonce)
             }
             _ => self.sign_for(network, action.clone(), Some(expiry)),
@@ -219,7 +240,7 @@ impl Client {
         &self,
         request: &SignedRequest,
         submission: &Submission,
-        Payload { data, head_start, when_told, .. }: Payload<'_>,
+        Payload { data, head_start, when_told, passage, .. }: Payload<'_>,
         is_alone: bool,
     ) -> Result<Receipt, Error> {
         let sent = if is_alone {
@@ -228,7 +249,11 @@ impl Client {
         } else {
             let stage = head_start.map(|it| it.stage.clone());
             let advance = |it: &mut Acceptance| *it = Acceptance::Sent.max(*it);
-            let is_sent = move || stage.iter().for_each(|stage| stage.send_modify(advance));
+            let passage = passage.cloned();
+            let is_sent = move || {
+                stage.iter().for_each(|stage| stage.send_modify(advance));
+                passage.iter().for_each(|passage| passage.send_modify(|it| it.has_left = true));
+            };
             self.submit_and_tell(request, data.clone(), is_sent).await
         };
         if let Ok(Receipt::Admitted(admission)) = &sent {
@@ -236,6 +261,8 @@ impl Client {
         }
         match (sent, head_start) {
             (Err(error @ Error::Unreachable { .. }), _) => return Err(error),
+            // It will be sent again in its turn, and that answer is confirmed.
+            (Err(error), Some(HeadStart { early_start: Some(_), .. })) => return Err(error),
             (Ok(_), Some(head_start)) => _ = head_start.stage.send_replace(Acceptance::Told),
             _ => {}
         }

@@ -21,7 +21,7 @@ use coppice_protocol::{
 use parking_lot::Mutex;
 
 use crate::doubts::Doubts;
-use crate::sending::{HeadStart, Payload};
+use crate::sending::Payload;
 use crate::transport::{Stub, decode};
 use crate::{BatchOptions, Client, Error, span_proof::SpanProof, stream_calls::Shortcut};
 
@@ -301,7 +301,7 @@ impl Signer {
         sealed_at: Timestamp,
     ) -> Result<Admission, Error> {
         let (submission, data) = self.draw_up(options, batch, transactions, sealed_at).await?;
-        self.settle_batch(submission, &data, None, &|_| {}).await
+        self.settle_batch(submission, Payload::new(data.bytes(), &BatchContents::of(&data))).await
     }
 
     /// A batch's submission, and the data that it names.
@@ -328,16 +328,8 @@ impl Signer {
     pub(crate) async fn settle_batch(
         &self,
         submission @ Submission { batch, .. }: Submission,
-        data: &Transactions,
-        head_start: Option<HeadStart<'_>>,
-        when_told: &(dyn Fn(&Admission) + Sync),
+        payload: Payload<'_>,
     ) -> Result<Admission, Error> {
-        let payload = Payload {
-            data: data.bytes(),
-            contents: &BatchContents::of(data),
-            head_start,
-            when_told,
-        };
         match self.settle(submission.into(), Some(payload)).await? {
             Receipt::Admitted(admission) => {
                 self.admitted_epochs.lock().insert(batch.rollup, batch.epoch);

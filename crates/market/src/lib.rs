@@ -94,6 +94,7 @@ pub use clock::{
 };
 pub use command::*;
 pub use commands::custody::Custody;
+pub use commands::submit::MOST_EARLY_BATCHES;
 pub use contents::BatchContents;
 pub use coppice_proof::{Blob, InvalidLeaseId, LeaseId, LeaseTime, MonotonicTime, Span, Timestamp};
 pub use coppice_scheduler::{Params, Policy, Ratio};

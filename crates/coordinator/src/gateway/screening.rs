@@ -36,7 +36,11 @@ impl Writes {
     /// That is this replica's word alone, until the caller has it confirmed.
     pub(super) async fn screen(&self, request: &Request) -> Result<Option<Receipt>, ApiError> {
         self.replica.until_batch_is_known(request).await;
-        let preview = || self.replica.look(|market| self.replica.preview(request, market));
+        let preview = |market: &Market| match request {
+            Request::Submit(_) => request.preview(market),
+            _ => self.replica.preview(request, market),
+        };
+        let preview = || self.replica.look(preview);
         let preview = match preview().await {
             Err(_) => {
                 self.log.barrier().await?;
@@ -50,6 +54,18 @@ impl Writes {
             }
             Ok(Preview::Answered(receipt)) => Ok(Some(receipt)),
             Err(refusal) => self.conclude(request, Err(refusal)).await.map(Some),
+        }
+    }
+
+    /// The same, but a batch may go ahead before its turn.
+    pub(super) async fn screen_unless_early(
+        &self,
+        request: &Request,
+    ) -> Result<Option<Receipt>, ApiError> {
+        if self.replica.may_vet_early(request).await {
+            Ok(None)
+        } else {
+            self.screen(request).await
         }
     }
 

@@ -150,7 +150,7 @@ impl Writes {
         arrival: impl Future<Output = Result<Arrival, ApiError>>,
     ) -> Result<Receipt, ApiError> {
         self.until_offered(&request).await;
-        if let Some(receipt) = self.screen(&request).await? {
+        if let Some(receipt) = self.screen_unless_early(&request).await? {
             return Ok(receipt);
         }
         let call = Arc::new(());
@@ -183,11 +183,32 @@ impl Writes {
         let is_copy = self.queues.give_way_to_original(&case.request).await;
         let (turn, has_waited) = place.turn().await;
         if (is_copy || has_waited)
-            && let Some(receipt) = self.screen(&case.request).await?
+            && let Some(receipt) = self.screen_unless_early(&case.request).await?
+        {
+            return Ok(receipt);
+        }
+        if self.replica.is_early(&case.request).await
+            && let Some(receipt) = Box::pin(self.vet_early(&case, &turn)).await?
         {
             return Ok(receipt);
         }
         self.vet_until_answered(case, turn).await
+    }
+
+    /// An early batch may find no room for its votes, or overtake the one ahead on the way to the log. It then
+    /// goes round again in its turn, when the others have its bytes.
+    async fn vet_early(
+        &self,
+        case: &Arc<Case>,
+        turn: &Arc<Turn>,
+    ) -> Result<Option<Receipt>, ApiError> {
+        if let Ruling::Applied(Ok(receipt)) = self.queues.vet(case.clone(), 0, turn.clone()).await?
+        {
+            return Ok(Some(receipt));
+        }
+        tracing::debug!("an early batch waits for its turn");
+        self.replica.until_its_turn(&case.request).await;
+        self.screen(&case.request).await
     }
 
     /// Verdicts that the market will not count have gone stale, or come from a coordinator that is

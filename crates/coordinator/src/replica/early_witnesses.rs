@@ -9,7 +9,6 @@ use std::time::Duration;
 use coppice_market::{Market, Preview, Refusal, UploadTarget};
 use coppice_proof::BatchId;
 use coppice_protocol::log::{Request, Terms};
-use tokio::time::timeout;
 
 use super::Replica;
 
@@ -33,6 +32,10 @@ impl Replica {
         match request.preview(market) {
             Err(Refusal::NotAwaited) if self.has_voted_for_witness(request, market) => {
                 Ok(Preview::Vet(Terms::Upload))
+            }
+            Err(gap @ Refusal::SequenceGap { .. }) => {
+                let task = self.follows_vote(request, market).ok_or(gap)?;
+                Ok(Preview::Vet(Terms::Batch(task)))
             }
             preview => preview,
         }
@@ -64,19 +67,6 @@ impl Replica {
             Err(Refusal::NotAwaited) if market.is_to_come(batch) => None,
             preview => Some(preview.is_ok()),
         };
-        let decided = async {
-            loop {
-                let (voted, next) = (self.voted.notified(), self.applied() + 1);
-                if let Some(is_wanted) = self.look(is_wanted).await {
-                    return is_wanted;
-                }
-                tokio::select! {
-                    biased;
-                    () = voted => {}
-                    () = self.reached(next) => {}
-                }
-            }
-        };
-        timeout(BATCH_PATIENCE, Box::pin(decided)).await.unwrap_or(false)
+        self.hold(BATCH_PATIENCE, is_wanted).await
     }
 }

@@ -10,6 +10,9 @@
 //! | its operator's other uncommitted ones are none, or with it ≤ `capacity` / 4 | one account leaves room |
 //! | all uncommitted ones, with it, ≤ `capacity` / 2 | many accounts leave room |
 //!
+//! An [early](super::early_batches) batch counts its operator's uncommitted ones as open, and has neither credit nor
+//! a pass. It does not count against the batches ahead of it, for which it waits.
+//!
 //! The first rule is the dynamic threshold of shared-memory switches (Choudhury and Hahne, 1998).
 //! Names are cheap, so many accounts may reach the last limit together. The other half of `capacity`
 //! is therefore for accounts with *credit*, which only a batch that was paid for gives, and a batch
@@ -23,7 +26,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use coppice_market::{Blob, Footprint, LeaseTime};
-use coppice_proof::{Address, BatchId, Digest};
+use coppice_proof::{Address, BatchId, Digest, State};
 
 /// An account's credit is so many times its largest accepted batch, as in TCP's slow start.
 const CREDIT_FACTOR: u64 = 2;
@@ -39,6 +42,10 @@ pub(crate) struct Reservations {
 pub(crate) struct Reservation {
     pub(crate) account: Address,
     pub(crate) batch: BatchId,
+    /// Whether the batch ahead of it is uncommitted too.
+    pub(crate) is_early: bool,
+    /// The state after it.
+    pub(crate) end: State,
     /// See [`coppice_market::Market::space_for_batch`].
     pub(crate) bytes: Footprint,
     /// How many of them are on the disk already.
@@ -76,15 +83,21 @@ impl Reservations {
         }
         let stored = self.votes.values().map(|vote| Footprint::on_own_disk(vote.stored));
         let capacity = spare + stored.sum();
-        if !(taken + new.bytes + new.bytes).fits(capacity) {
-            return Err(Denial::NoSpace);
-        }
         let all = self.bytes() + new.bytes;
-        let own = self.votes.values().filter(|vote| vote.account == new.account);
+        let waits_for_it = |vote: &Reservation| {
+            vote.is_early && vote.batch.rollup == new.batch.rollup && !new.is_early
+        };
+        let own = self.votes.values().filter(|it| it.account == new.account && !waits_for_it(it));
         let own = new.bytes + own.map(|vote| vote.bytes).sum();
         let has_credit = self.credits.get(&new.account).is_some_and(|credit| own.all <= *credit);
         let is_within_shares =
             (own == new.bytes || own.fits(capacity.quarters(1))) && all.fits(capacity.quarters(2));
+        if new.is_early && !(is_within_shares && (taken + own + new.bytes).fits(capacity)) {
+            return Err(Denial::AtCap);
+        }
+        if !(taken + new.bytes + new.bytes).fits(capacity) {
+            return Err(Denial::NoSpace);
+        }
         if !(is_within_shares || has_credit && all.fits(capacity)) {
             if self.spent_passes.contains(&new.account) || !all.fits(capacity.quarters(3)) {
                 return Err(Denial::AtCap);
@@ -106,6 +119,14 @@ impl Reservations {
         let mut stored = self.votes.values().filter(|vote| vote.stored > 0);
         stored
             .any(|it| (it.account, it.batch) == (account, batch) && it.witnesses.contains(&witness))
+    }
+
+    /// Whether this `account`'s batch just ahead of `batch` has the vote, and ends at this `start`.
+    pub(super) fn leads_to(&self, account: Address, batch: BatchId, start: State) -> bool {
+        let next = |it: BatchId| BatchId { sequence: it.sequence.next(), ..it };
+        self.votes
+            .values()
+            .any(|it| (it.account, next(it.batch), it.end) == (account, batch, start))
     }
 
     /// The bytes of all reservations.
@@ -152,6 +173,34 @@ mod tests {
 
     use super::*;
 
+    #[test]
+    fn early_batches_take_a_quarter_at_most_and_do_not_keep_out_the_one_that_they_wait_for() {
+        let mut reservations = Reservations::default();
+        let mut reserve = |signature: u8, number: u64, taken: u64| {
+            let batch = BatchId::new("kestrel".parse().unwrap(), Sequence(number));
+            let (request, account, end) =
+                (Digest::of(&[signature]), Address([1; 20]), State(Digest::ZERO));
+            let ((expires_at, witnesses), is_early) = (Default::default(), number > 0);
+            let [bytes, spare, taken] = [80, 1_000, taken].map(Footprint::on_own_disk);
+            let new = Reservation {
+                account,
+                batch,
+                is_early,
+                end,
+                bytes,
+                stored: 0,
+                expires_at,
+                witnesses,
+            };
+            reservations.reserve(request, new, spare, taken, false)
+        };
+        assert_eq!(reserve(0, 0, 800), Ok(()));
+        assert_eq!(reserve(1, 1, 800), Err(Denial::AtCap), "in its turn there may be space");
+        assert_eq!([1, 2].map(|it| reserve(it, it.into(), 0)), [Ok(()); 2]);
+        assert_eq!(reserve(3, 3, 0), Err(Denial::AtCap));
+        assert_eq!(reserve(4, 0, 0), Ok(()), "the first was signed again");
+    }
+
     /// A worker on an elastic file system reports exabytes as free.
     #[test]
     fn absurd_space_and_absurd_batches_overflow_no_sum() {
@@ -159,9 +208,19 @@ mod tests {
         let mut reserve = |number: u8, bytes| {
             let batch = BatchId::new("kestrel".parse().unwrap(), Sequence(number.into()));
             let (request, account) = (Digest::of(&[number]), Address([number; 20]));
-            let (expires_at, witnesses) = Default::default();
+            let ((expires_at, witnesses, is_early), end) =
+                (Default::default(), State(Digest::ZERO));
             let [bytes, spare, taken] = [bytes, u64::MAX, 0].map(Footprint::on_own_disk);
-            let new = Reservation { account, batch, bytes, stored: 100, expires_at, witnesses };
+            let new = Reservation {
+                account,
+                batch,
+                is_early,
+                end,
+                bytes,
+                stored: 100,
+                expires_at,
+                witnesses,
+            };
             reservations.reserve(request, new, spare, taken, true)
         };
         assert_eq!(reserve(0, u64::MAX / 2), Ok(()));

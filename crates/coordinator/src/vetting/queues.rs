@@ -41,6 +41,8 @@ pub(crate) struct Queues {
 
 struct Lines {
     batches: mpsc::Sender<Waiting>,
+    /// A member may hold these back, and their group with them.
+    early_batches: mpsc::Sender<Waiting>,
     proofs: mpsc::Sender<Waiting>,
     long_proofs: mpsc::Sender<Waiting>,
 }
@@ -54,6 +56,7 @@ fn queue(gatherer: &Arc<Gatherer>, grouping: Grouping) -> mpsc::Sender<Waiting> 
 fn lines(gatherer: &Arc<Gatherer>) -> Arc<Lines> {
     Arc::new(Lines {
         batches: queue(gatherer, Grouping::BATCHES),
+        early_batches: queue(gatherer, Grouping::BATCHES),
         proofs: queue(gatherer, Grouping::PROOFS),
         long_proofs: queue(gatherer, Grouping::PROOFS),
     })
@@ -95,7 +98,8 @@ impl Queues {
         spare: usize,
         turn: Option<Arc<Turn>>,
     ) -> Result<oneshot::Receiver<Result<Ruling, ApiError>>, ApiError> {
-        let Lines { batches, proofs, long_proofs } = &*self.lines_for(&case.request).await;
+        let Lines { batches, early_batches, proofs, long_proofs } =
+            &*self.lines_for(&case.request).await;
         let appraise = |market: &Market| {
             let holders =
                 has_majority_copies(&case.request).then(|| arrival_holders(&case.request, market));
@@ -103,6 +107,7 @@ impl Queues {
         };
         let (is_tight, holders) = self.replica.look(appraise).await;
         let queue = match &case.request {
+            early if self.replica.is_early(early).await => early_batches,
             Request::Submit(_) => batches,
             Request::Upload(_) if is_tight => &self.tight_witnesses,
             Request::Upload(_) => &self.uploads_for(&case),
@@ -157,7 +162,7 @@ impl Queues {
         let backends = Vec::from_iter(self.examiner.checkers.backends());
         if !backends.is_empty()
             && let Ok(Preview::Vet(terms)) =
-                self.replica.look(|market| request.preview(market)).await
+                self.replica.look(|market| self.replica.preview(request, market)).await
             && let Some(system) = terms.system().filter(|system| backends.contains(system))
         {
             let mut made = self.backends.lock();

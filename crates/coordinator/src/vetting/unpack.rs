@@ -60,6 +60,7 @@ impl Examiner {
         let (workers, blob) = (&self.storage.workers, request.blob()?);
         let is_placed = has_majority_copies(&request);
         self.replica.until_batch_is_known(&request).await;
+        self.replica.may_vet_early(&request).await;
         let (at, origin) = match carriage {
             Carriage::Enclosed(content) => {
                 return Some(Arc::new(Case { sealed, request, body: Body::Here(content) }));

@@ -19,7 +19,7 @@ impl Examiner {
         checked: Option<Opinion>,
     ) -> Option<Opinion> {
         let decide = |market: &Market| {
-            let opinion = match (market.preview_submission(signed), checked) {
+            let opinion = match (self.replica.preview(&case.request, market), checked) {
                 (Ok(Preview::Vet(_)), Some(Opinion::Found(Finding::Batch(finding)))) => {
                     self.reserve(case, signed, finding, market)
                 }
@@ -84,6 +84,8 @@ impl Examiner {
         let reservation = Reservation {
             account: signed.account,
             batch,
+            is_early: market.preview_early_submission(signed).is_some(),
+            end: finding.manifest.end(),
             bytes: market.space_for_batch(&signed.request, &finding),
             stored: 0,
             expires_at: market.lease_time() + rules.verdict_lifetime,

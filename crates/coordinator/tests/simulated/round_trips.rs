@@ -75,7 +75,7 @@ fn distant_client(stage: &Stage, follower: usize, dials: Arc<AtomicUsize>) -> Cl
     builder.dialer(Arc::new(line)).seed((stage.leader() + follower) as u64).build().unwrap()
 }
 
-async fn distant_operator(depth: u8) -> (Stage, Operator, Arc<AtomicUsize>) {
+pub(crate) async fn distant_operator(depth: u8) -> (Stage, Operator, Arc<AtomicUsize>) {
     let (stage, dials) = (Stage::new(NODES, depth, |_| {}).await, Arc::<AtomicUsize>::default());
     *stage.network.distance.lock() = ROUND_TRIP / 2 - ONE_WAY;
     sleep(PAUSE).await;
@@ -85,7 +85,7 @@ async fn distant_operator(depth: u8) -> (Stage, Operator, Arc<AtomicUsize>) {
 }
 
 #[track_caller]
-fn assert_round_trips(from: Instant, to: Instant, most: f64) {
+pub(crate) fn assert_round_trips(from: Instant, to: Instant, most: f64) {
     let taken = (to - from).div_duration_f64(ROUND_TRIP);
     println!("{taken:.2} round trips");
     assert!(taken <= most, "it took {taken:.2} round trips");

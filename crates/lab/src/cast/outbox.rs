@@ -1,7 +1,7 @@
 //! What an operator sends next.
 
 use std::collections::{BTreeSet, VecDeque};
-use std::iter::{Peekable, repeat_n};
+use std::iter::repeat_n;
 use std::time::Duration;
 
 use coppice_market::{Abandon, AbandonReceipt};
@@ -20,13 +20,14 @@ pub struct Submission {
     pub poison: Option<u32>,
 }
 
-/// An operator's rule, without I/O. It has one request out at a time, as numbers allow no gap.
+/// An operator's rule, without I/O. Its batches are answered in order, as numbers allow no gap.
 ///
 /// Without an answer nothing changes, so the same batch is sent again and its window keeps
 /// running. A refused batch takes the place of the next one sealed, under the same number and so
 /// with the same transactions. A batch that is failing is abandoned with those after it, and as
 /// many sound ones are sealed at once. If its own replacement is failing too, it is left open, since
 /// a third would be the same again.
+#[derive(Clone)]
 pub struct Outbox {
     rollup: Rollup,
     next: BatchId,
@@ -40,26 +41,39 @@ pub struct Outbox {
     replaced: BTreeSet<Sequence>,
     /// The seal times of replacements, which go first.
     replacements: VecDeque<Duration>,
-    seals: Peekable<Box<dyn Iterator<Item = Duration> + Send>>,
+    /// How many of the rollup's own seals are used. Nothing once it has stopped sealing.
+    seals_used: Option<u32>,
 }
 
 impl Outbox {
     /// The outbox of `rollup` before its first seal, whose batch will be called `first`.
     pub fn new(rollup: &Rollup, first: BatchId) -> Self {
-        let seals: Box<dyn Iterator<Item = Duration> + Send> = Box::new(rollup.seals());
         let (chain, failing, replaced, replacements) = Default::default();
-        let (rollup, first_fresh, seals) = (rollup.clone(), first.sequence, seals.peekable());
-        Self { rollup, next: first, first_fresh, chain, failing, replaced, replacements, seals }
+        let (rollup, first_fresh, seals_used) = (rollup.clone(), first.sequence, Some(0));
+        Self {
+            rollup,
+            next: first,
+            first_fresh,
+            chain,
+            failing,
+            replaced,
+            replacements,
+            seals_used,
+        }
     }
 
     /// What to submit until it is answered, or `None` when the rollup has sealed its last.
-    pub(crate) fn pending(&mut self) -> Option<Submission> {
-        let (&sealed, batch) = (self.replacements.front().or(self.seals.peek())?, self.next);
-        let poison = self.rollup.poison_in(batch.sequence);
-        Some(Submission {
-            batch,
-            sealed,
-            poison: poison.filter(|_| batch.sequence >= self.first_fresh),
+    pub(crate) fn pending(&self) -> Option<Submission> {
+        self.upcoming().next()
+    }
+
+    /// The pending submission, and those that follow for as long as each is accepted.
+    pub(crate) fn upcoming(&self) -> impl Iterator<Item = Submission> + Send {
+        let seals = self.seals_used.into_iter().flat_map(|used| self.rollup.seals_from(used));
+        let seals = self.replacements.iter().copied().chain(seals);
+        (self.next.sequence.0..).map(Sequence).zip(seals).map(|(sequence, sealed)| {
+            let poison = self.rollup.poison_in(sequence).filter(|_| sequence >= self.first_fresh);
+            Submission { batch: BatchId { sequence, ..self.next }, sealed, poison }
         })
     }
 
@@ -78,12 +92,13 @@ impl Outbox {
 
     /// The rollup seals no further batch.
     pub(crate) fn stop_sealing(&mut self) {
-        let none: Box<dyn Iterator<Item = Duration> + Send> = Box::new(std::iter::empty());
-        self.seals = none.peekable();
+        self.seals_used = None;
     }
 
     fn use_seal(&mut self) {
-        self.replacements.pop_front().or_else(|| self.seals.next());
+        if self.replacements.pop_front().is_none() {
+            self.seals_used = self.seals_used.map(|used| used + 1);
+        }
     }
 
     /// A reader was told that one of the batch's jobs is failing everywhere.

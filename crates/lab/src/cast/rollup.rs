@@ -70,11 +70,15 @@ impl Rollup {
 
     /// The seal time of each batch, in order. A burst repeats a time.
     pub(crate) fn seals(&self) -> impl Iterator<Item = Duration> + Send + use<> {
-        let (stop, RollupGroup { every, burst, .. }) = (self.stop, &self.group);
-        let (every, burst) = (*every, *burst as usize);
-        std::iter::successors(Some(self.first_seal), move |&seal| Some(seal + every))
-            .take_while(move |&seal| seal < stop)
-            .flat_map(move |seal| std::iter::repeat_n(seal, burst))
+        self.seals_from(0)
+    }
+
+    /// The same without the first so many.
+    pub(crate) fn seals_from(&self, used: u32) -> impl Iterator<Item = Duration> + Send + use<> {
+        let (first, stop, RollupGroup { every, burst, .. }) =
+            (self.first_seal, self.stop, &self.group);
+        let (every, burst) = (*every, *burst);
+        (used..).map(move |index| first + every * (index / burst)).take_while(move |&it| it < stop)
     }
 
     /// The transactions of one batch, about 150 fresh bytes each. They depend on nothing but the

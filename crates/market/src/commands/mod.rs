@@ -18,7 +18,7 @@ mod missing_inputs;
 mod orders;
 mod reading;
 mod sighting;
-mod submit;
+pub(crate) mod submit;
 mod upload;
 
 pub(crate) use submit::{profile_of_batch, seal_time};

@@ -6,13 +6,16 @@ use crate::batch::Batch;
 use crate::rollup::Rollup;
 use crate::{
     Admission, BatchChange, BatchContents, BatchFees, BatchFinding, BatchRecord, BatchTask, Market,
-    Pot, Preview, Reason, Receipt, Refusal, Rewind, Signed, Space, Span, Submission, Timestamp,
-    Vetted,
+    Pot, Preview, Reason, Receipt, Refusal, Rewind, Signed, Space, Span, Submission, TermsVersion,
+    Timestamp, Vetted,
 };
 
 /// Majority time trails the operator's clock a little. A seal further ahead than this is pulled
 /// back, so that a wrong clock cannot put off being marked late.
 const MAX_SEAL_LEAD: Span = Span::seconds(5);
+
+/// So many of a rollup's batches may be vetted behind the one whose turn it is.
+pub const MOST_EARLY_BATCHES: u64 = 3;
 
 /// When the window starts, for a batch that says that it was `sealed_at`.
 pub(crate) fn seal_time(sealed_at: Timestamp, now: Timestamp) -> Timestamp {
@@ -49,6 +52,23 @@ impl Market {
         let start = start_of_next_batch(rollup, &signed.request)?;
         Refusal::check_start(signed.request.start, start)?;
         Ok(Preview::Vet(BatchTask { rollup: id.rollup, profile, tree, start }))
+    }
+
+    /// What a batch that is a little ahead of its turn will be vetted against. It must name its start, have
+    /// the terms of the batches ahead, and meet no other refusal.
+    pub fn preview_early_submission(&self, signed: &Signed<Submission>) -> Option<BatchTask> {
+        let Submission { batch: id, data, tree, rewind, start, .. } = signed.request;
+        let start = start.filter(|_| rewind.is_none())?;
+        let Err(Refusal::SequenceGap { expected }) = self.preview_submission(signed) else {
+            return None;
+        };
+        let rollup = self.rollups.get(id.rollup);
+        let may_follow = id.sequence.0 - expected.0 <= MOST_EARLY_BATCHES
+            && TermsVersion::of_batch(&rollup.versions, id.sequence) == rollup.next_version()
+            && self.check_size_and_backlog(rollup, data.size).is_ok()
+            && self.backpressure.check_space(Space::Ample).is_ok();
+        let (profile, tree) = profile_of_batch(&rollup.next_profile(), tree);
+        may_follow.then_some(BatchTask { rollup: id.rollup, profile, tree, start })
     }
 
     /// Every check of a new batch whose `work` is known, for a submission and for its quote alike.

@@ -43,7 +43,7 @@ pub struct TermsVersion {
 }
 
 impl TermsVersion {
-    fn of_batch(versions: &[Self], sequence: Sequence) -> Option<&Self> {
+    pub(crate) fn of_batch(versions: &[Self], sequence: Sequence) -> Option<&Self> {
         versions.iter().rfind(|version| version.from <= sequence)
     }
 }

@@ -5,7 +5,9 @@ use std::fs;
 use nix::sys::signal::Signal;
 use serde_json::json;
 
-use super::{Endpoint, assert_refused, balance, insist, operator, serve, succeed, try_call};
+use super::{
+    Answer, Endpoint, assert_refused, balance, insist, operator, serve, succeed, try_call,
+};
 use crate::backend::programs;
 use crate::network::{Network, VM_FLAG};
 use crate::user::BAD_INPUT;
@@ -45,6 +47,42 @@ fn a_number_holds_one_batch_and_its_proof_comes_back_in_order() {
     operator.run("coppice batch proof demo/0 --out zero.proof");
     let proof = hex::encode(fs::read(operator.path("zero.proof")).unwrap());
     assert_eq!(zero["proof"], format!("0x{proof}"));
+}
+
+/// One that overtakes another may be told of a gap, and is then repeated.
+#[test]
+fn batches_that_are_put_together_are_accepted_in_order_and_paid_once() {
+    let network = Network::start(3);
+    let operator = operator(&network);
+    let _service = serve(&operator, "");
+    let (endpoint, before) = (Endpoint::of(&operator).unwrap(), balance(&operator));
+    let calls = Vec::from_iter((0..12).map(|it| (format!("PUT /v1/batches/{it}"), [b'a' + it])));
+    let sockets = Vec::from_iter(calls.iter().map(|(call, body)| endpoint.send(call, body)));
+    let answers = sockets.into_iter().map(|it| Answer::read(it?)?.line());
+    let (mut paid, mut end) = (0, None);
+    for (first, (call, body)) in Vec::from_iter(answers).into_iter().zip(&calls) {
+        let (first, repeat) = (first.unwrap(), succeed(&operator, call, body));
+        assert!(first == repeat || first["error"]["code"] == "sequence_gap", "{first}");
+        assert!(end.replace(repeat["end"].clone()).is_none_or(|end| end == repeat["start"]));
+        paid += repeat["fee"].as_u64().unwrap() + repeat["handling_fee"].as_u64().unwrap();
+    }
+    assert_eq!(before - balance(&operator), paid);
+}
+
+#[test]
+fn a_gap_is_no_final_answer_for_a_batch_that_an_earlier_process_may_have_signed() {
+    let network = Network::start(1);
+    let operator = operator(&network);
+    let mut service = serve(&operator, "");
+    let refusal = || {
+        let error =
+            &try_call(&operator, "PUT /v1/batches/1", b"a").unwrap().line().unwrap()["error"];
+        (error["code"].clone(), error["may_apply"] == true)
+    };
+    assert_eq!(refusal(), (json!("sequence_gap"), false));
+    service.stop(Signal::SIGKILL);
+    let _service = serve(&operator, "");
+    assert_eq!(refusal(), (json!("sequence_gap"), true));
 }
 
 #[test]

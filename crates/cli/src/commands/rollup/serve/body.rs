@@ -8,7 +8,7 @@ use axum::extract::Request;
 use axum::http::HeaderMap;
 use axum::http::header::{CONTENT_ENCODING, CONTENT_TYPE, TRANSFER_ENCODING};
 use bytes::Bytes;
-use coppice_client::Client;
+use coppice_client::{Client, Operator};
 use coppice_proof::{MAX_WITNESS_BYTES, Transactions, Tree};
 use futures::TryStreamExt;
 use multer::{Constraints, Multipart, SizeLimit};
@@ -21,8 +21,9 @@ use crate::options::{
     FILE_BYTES_PER_BATCH_BYTE, Format, PlanFile, SMALL_FILE_BYTES, batch_size_limit,
 };
 
-/// A form is held in memory, and one request is read at a time.
+/// A form is held in memory. This also bounds all the requests in hand, which have it in so many shares.
 const MOST_FORM_BYTES: u64 = 4 << 30;
+pub(super) const SHARES: u32 = Operator::BATCHES_AT_ONCE as u32;
 const MOST_PLAN_BYTES: u64 = 1 << 20;
 /// The transactions, the plan, and a witness for each leaf.
 const MOST_PARTS: usize = 2 + Tree::MAX.leaves() as usize;
@@ -32,6 +33,12 @@ const READ_TIMEOUT: Duration = Duration::from_mins(1);
 pub(super) struct Contents {
     pub(super) transactions: Transactions,
     pub(super) plan: Option<PlanFile>,
+}
+
+/// How many of the [`SHARES`] a request takes. One that states no length may need them all.
+pub(super) fn shares(request: &Request) -> u32 {
+    let bytes = request.body().size_hint().upper().unwrap_or(u64::MAX).clamp(1, MOST_FORM_BYTES);
+    bytes.div_ceil(MOST_FORM_BYTES / u64::from(SHARES)) as u32
 }
 
 /// A request whose stated length is over its limit is refused unread.

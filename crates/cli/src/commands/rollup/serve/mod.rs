@@ -20,6 +20,7 @@ use coppice_market::Refusal;
 use coppice_proof::{RollupName, Systems};
 use coppice_protocol::ApiError;
 use serde_json::json;
+use tokio::sync::Semaphore;
 
 use self::folder::Folder;
 use self::gate::Gate;
@@ -79,7 +80,8 @@ pub(crate) async fn run(arguments: Arguments, output: Output) -> Outcome {
     let operator = Operator::open(signer.clone(), name).await?;
     let (client, mut signals) = (signer.client().clone(), StopSignals::listen()?);
     let checker = Checker { client, operator: operator.clone(), systems, spool: spool.clone() };
-    let service = Service { signer, operator, spool, checker, turn: Arc::default() };
+    let memory = Arc::new(Semaphore::new(body::SHARES as usize));
+    let service = Service { signer, operator, spool, checker, turn: Arc::default(), memory };
 
     let gate = Gate::open(listen).await?;
     let (url, endpoint) = (gate.url(), folder.publish(&gate.url(), gate.token())?);

@@ -1,6 +1,7 @@
 //! The service's four calls.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use axum::body::Body;
 use axum::extract::rejection::{PathRejection, QueryRejection};
@@ -10,14 +11,15 @@ use axum::response::IntoResponse;
 use axum::routing::{get, put};
 use axum::{Json, Router};
 use clap::{Args, FromArgMatches};
-use coppice_client::{Operator, Signer};
-use coppice_market::{AbandonReceipt, Admission, RollupView};
+use coppice_client::{Error, Operator, Signer};
+use coppice_market::{AbandonReceipt, Admission, RefusalCode, RollupView};
 use coppice_proof::{BatchId, BatchQuery, Epoch, RollupName, Sequence};
 use coppice_protocol::ErrorCode;
 use serde::Deserialize;
 use serde_json::{Value, json};
-use tokio::sync::Mutex;
+use tokio::sync::{Mutex, OwnedMutexGuard, Semaphore};
 use tokio::task::block_in_place;
+use tokio::time::sleep;
 
 use super::answer::malformed;
 use super::body::{self, Contents};
@@ -26,13 +28,18 @@ use super::spool::Spool;
 use crate::failure::{Failure, Outcome};
 use crate::options::{BatchFlags, MeantAbandon, PreparedBatch};
 
+/// Requests that were sent together may come in any order. So one that finds a gap tries again after this long.
+const OVERTAKING: Duration = Duration::from_millis(200);
+
 pub(super) struct Service {
     pub(super) signer: Signer,
     pub(super) operator: Operator,
     pub(super) spool: Arc<Spool>,
     pub(super) checker: Checker,
-    /// Holding this is the turn to read and submit a batch, which bounds memory.
+    /// Holding this is the turn to read a batch and start it on its way, so batches leave as they came.
     pub(super) turn: Arc<Mutex<()>>,
+    /// A batch holds its [shares](body::shares) of these until it is answered, which bounds memory.
+    pub(super) memory: Arc<Semaphore>,
 }
 
 type Shared = State<Arc<Service>>;
@@ -76,26 +83,44 @@ impl Service {
         batch: BatchId,
         flags: BatchFlags,
         Contents { transactions, plan }: Contents,
+        turn: OwnedMutexGuard<()>,
     ) -> Outcome<Admission> {
         let (client, name) = (self.signer.client(), (batch.rollup, Some(batch.sequence)));
         let (sealed_at, PreparedBatch { options, transactions, .. }) = tokio::try_join!(
             flags.seal_time(client),
             flags.prepare(client, name, plan.as_ref(), transactions)
         )?;
-        block_in_place(|| self.spool.keep(batch.sequence, &transactions))?;
-        let witness = move |leaf| plan.as_ref().map(|it| it.witness(leaf)).unwrap_or_default();
-        let admitted = self.operator.submit_as(batch, sealed_at, options, &transactions, witness);
-        let (admission, upload) = admitted.await.map_err(|error| flags.advise(error.into()))?;
+        // An earlier process may have signed it ahead of its turn.
+        let is_inherited = block_in_place(|| self.spool.keep(batch.sequence, &transactions))?;
+        let plan = Arc::new(plan);
+        let witness = move |leaf| (*plan).as_ref().map(|it| it.witness(leaf)).unwrap_or_default();
+        let submit =
+            || self.operator.submit_as(batch, sealed_at, options, &transactions, witness.clone());
+        let first_try = submit();
+        drop(turn);
+        let mut admitted = first_try.await;
+        for _ in 1..Operator::BATCHES_AT_ONCE {
+            if admitted.as_ref().is_err_and(|error| error.is(RefusalCode::SequenceGap)) {
+                sleep(OVERTAKING).await;
+                admitted = submit().await;
+            }
+        }
+        let (admission, upload) = admitted.map_err(|error| match error {
+            Error::Api(gap) if is_inherited && gap.is(RefusalCode::SequenceGap) => {
+                Error::Unsettled(gap).into()
+            }
+            error => flags.advise(error.into()),
+        })?;
         upload.stored().await.map_err(|error| Failure::from(error).once_applied())?;
         Ok(admission)
     }
 
-    /// The rollup's next batch counts as open, since a signed copy of it may yet be accepted.
+    /// The rollup's next batches count as open, since a signed copy of each may yet be accepted.
     async fn prune(&self) {
         if self.spool.is_full()
             && let Ok(rollup) = self.signer.client().rollup(self.rollup()).await
         {
-            let end = rollup.next_sequence.next();
+            let end = Sequence(rollup.next_sequence.0 + Operator::BATCHES_AT_ONCE as u64);
             block_in_place(|| self.spool.prune(rollup.next_final..end));
         }
     }
@@ -125,12 +150,13 @@ async fn submit(
     let epoch = *flags.epoch.get_or_insert_default();
     let batch = BatchId { rollup: service.rollup(), sequence, epoch };
     let turn = service.turn.clone().lock_owned().await;
+    let memory = service.memory.clone().acquire_many_owned(body::shares(&request)).await;
     let contents = body::read(request, flags.format, service.signer.client()).await?;
     // On a task of its own, so that even a caller that always hangs up too soon gets its batch in.
     let submitted = tokio::spawn(async move {
-        let answer = service.submit(batch, flags, contents).await;
+        let answer = service.submit(batch, flags, contents, turn).await;
         service.prune().await;
-        drop(turn);
+        drop(memory);
         answer
     });
     Ok(Json(submitted.await.map_err(anyhow::Error::from)??))
@@ -157,6 +183,7 @@ async fn abandon(
     let (Path(from), epoch) = (from.map_err(malformed)?, parameters.map_err(malformed)?.epoch);
     // A batch whose caller has hung up may still be on its way.
     let _turn = service.turn.lock().await;
+    let _all_answered = service.memory.acquire_many(body::SHARES).await;
     let first = BatchQuery::latest(service.rollup(), from);
     let abandon = MeantAbandon::of(service.signer.client(), first, epoch).await?;
     Ok(Json(abandon.send(&service.signer).await?))

@@ -32,11 +32,13 @@ struct Kept {
     sequence: Sequence,
     digest: Digest,
     weight: u64,
+    /// Whether an earlier process wrote it.
+    is_inherited: bool,
 }
 
 impl Kept {
-    fn new(sequence: Sequence, digest: Digest, size: u64) -> Self {
-        Self { sequence, digest, weight: size.max(LEAST_BYTES) }
+    fn new(sequence: Sequence, digest: Digest, size: u64, is_inherited: bool) -> Self {
+        Self { sequence, digest, weight: size.max(LEAST_BYTES), is_inherited }
     }
 }
 
@@ -51,7 +53,7 @@ impl Spool {
                 let name = name.to_string_lossy();
                 let (sequence, digest) = name.split_once('-').unwrap_or_default();
                 if let (Ok(sequence), Ok(digest)) = (sequence.parse(), digest.parse()) {
-                    found.push((file.modified()?, Kept::new(sequence, digest, file.len())));
+                    found.push((file.modified()?, Kept::new(sequence, digest, file.len(), true)));
                 } else if name.starts_with(".tmp") {
                     // A write that was cut short.
                     fs::remove_file(entry.path())?;
@@ -68,16 +70,17 @@ impl Spool {
         self.folder.join(format!("{sequence}-{digest}"))
     }
 
-    /// Blocks until the batch is on disk.
-    pub(super) fn keep(&self, sequence: Sequence, transactions: &Transactions) -> Outcome {
+    /// Blocks until the batch is on disk. Says whether an earlier process had it too.
+    pub(super) fn keep(&self, sequence: Sequence, transactions: &Transactions) -> Outcome<bool> {
         let (digest, bytes) = (transactions.digest(), transactions.bytes());
         let path = self.path(sequence, digest);
         durable::replace(&path, bytes)
             .map_err(|error| Failure { exit: Exit::Failed, ..files::unwritable(&path, &error) })?;
         let mut kept = self.kept.lock();
-        kept.retain(|it| (it.sequence, it.digest) != (sequence, digest));
-        kept.push_back(Kept::new(sequence, digest, bytes.len() as u64));
-        Ok(())
+        let earlier = kept.iter().position(|it| (it.sequence, it.digest) == (sequence, digest));
+        let is_inherited = earlier.and_then(|at| kept.remove(at)).is_some_and(|it| it.is_inherited);
+        kept.push_back(Kept::new(sequence, digest, bytes.len() as u64, is_inherited));
+        Ok(is_inherited)
     }
 
     /// The bytes that the caller gave for the batch of this `record`.
