@@ -191,6 +191,7 @@ Many entries end with the exact rules and rare cases that the manual leaves out.
 - [One rollup could not send 256 witnesses a second across an ocean](witness-window.md)
 - [Cheap witnesses: large groups, one round with their batch, and four crossings](cheap-witnesses.md)
 - [Witnesses among uneven workers: by their pace, and with an open window](uneven-workers.md)
+- [A rollup's batches, side by side](side-by-side.md)
 - [Drills over real TCP, and what they count](drills-over-tcp.md)
 - [Where five coordinators break](breaking-point.md) · `e678a89`
 - [After 100,000 batches](longevity.md) · `6bba395`
