@@ -493,6 +493,7 @@ The outside cases that they name were scripts for real processes. Commit `388aef
 
 ## Late batches
 
+- [A block's bytes waited behind every other rollup's proofs](tight-bytes-wait-behind-proofs.md)
 - [A rollup's batches were accepted one after another](batches-one-after-another.md)
 - [On a slow log, one clock that was ahead nearly stopped the lease clock](wrong-clock-stops-the-lease-clock.md)
 - [A fleet that is full of two proof systems' work keeps the least price](two-systems-hide-the-load.md)

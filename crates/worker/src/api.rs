@@ -45,6 +45,9 @@ pub trait Worker: Send + Sync {
     /// Names every worker of every member, for [`Transport::set_peers`].
     async fn introduce(&self, peers: Vec<Source>);
 
+    /// Has the worker keep its [tight](Lane::Tight) connections open and warm, from now on.
+    async fn keep_warm(&self);
+
     /// The latest status that the worker has reported.
     fn status(&self) -> WorkerStatus;
 }
@@ -106,6 +109,9 @@ pub trait Transport: Send + Sync {
     /// to them stay open. Nobody else may push or get.
     fn set_peers(&self, _peers: &[Source]) {}
 
+    /// See [`Worker::keep_warm`].
+    fn keep_warm(&self) {}
+
     /// How many of those peers cannot be reached just now.
     fn unreachable(&self) -> usize {
         0
@@ -118,13 +124,19 @@ pub trait Transport: Send + Sync {
     }
 }
 
-/// A class of transfers. A transfer in one lane never waits behind a transfer in the other.
+/// A class of transfers. A transfer in one lane never waits behind a transfer in another.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Lane {
     /// Proofs for which a lease or a prover waits.
     Proofs,
     /// Repair, and long uploads that are not proofs.
     Bulk,
+    /// The witnesses and proofs of tight batches.
+    Tight,
+}
+
+impl Lane {
+    pub(crate) const COUNT: usize = 3;
 }
 
 /// Where a worker gets the bytes of a blob that it lacks.
@@ -134,7 +146,7 @@ pub enum Origin {
     Given(Content),
     /// Another worker is pushing them.
     Pushed,
-    /// These workers have them, best first.
+    /// These workers have them, best first. A tight blob is also synced before the others that wait.
     Pulled(Vec<Source>, Lane),
 }
 

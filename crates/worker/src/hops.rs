@@ -6,6 +6,8 @@ use coppice_telemetry::{Histograms, Scrape};
 use futures::FutureExt;
 use tokio::time::Instant;
 
+use crate::Lane;
+
 const SECONDS: [f64; 14] = [0.01, 0.03, 0.1, 0.15, 0.2, 0.3, 0.45, 0.6, 0.8, 1., 1.5, 2., 3., 6.];
 
 /// What is on its way.
@@ -90,6 +92,15 @@ impl Hops {
 }
 
 impl Cargo {
+    /// The lane in which it goes from worker to worker.
+    pub fn lane(self) -> Lane {
+        match self {
+            Cargo::TightWitness | Cargo::TightProof | Cargo::PushedInputs => Lane::Tight,
+            Cargo::Proof | Cargo::FetchedInputs => Lane::Proofs,
+            Cargo::Witness => Lane::Bulk,
+        }
+    }
+
     fn name(self) -> &'static str {
         match self {
             Cargo::TightWitness => "tight_witness",

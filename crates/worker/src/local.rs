@@ -290,7 +290,8 @@ impl Worker for LocalWorker {
     }
 
     async fn store(&self, blob: Blob, origin: Origin, until: LeaseTime) -> Result<(), Abstention> {
-        let content = self.content(blob, origin).await?;
+        let is_tight = matches!(origin, Origin::Pulled(_, Lane::Tight));
+        let content = self.content(blob, origin).await?.urgent_if(is_tight);
         let new_bytes = self.blobs.doubtful(&[blob]).iter().map(|blob| blob.size).sum();
         let _claim = self.gauge.claim(new_bytes, Threshold::Blobs).ok_or(Abstention::NoSpace)?;
         self.blobs.put(content, until).await.or(Err(Abstention::Unreachable))?;
@@ -325,6 +326,10 @@ impl Worker for LocalWorker {
 
     async fn introduce(&self, peers: Vec<Source>) {
         self.transfers.transport.set_peers(&peers);
+    }
+
+    async fn keep_warm(&self) {
+        self.transfers.transport.keep_warm();
     }
 
     fn status(&self) -> WorkerStatus {

@@ -35,8 +35,8 @@ use tonic::{Request, Response, Status, Streaming};
 use tower::ServiceExt;
 
 use crate::{
-    Answer, Cargo, Coordinator, Hop, Lane, LocalWorker, LocatedInputs, LocatedPush, Origin,
-    Process, Screening,
+    Answer, Cargo, Coordinator, Hop, LocalWorker, LocatedInputs, LocatedPush, Origin, Process,
+    Screening,
 };
 
 /// The memory for uploads that have come whole, and that the market has yet to decide.
@@ -143,7 +143,7 @@ async fn complete(
     cargo: Cargo,
 ) -> Result<JobInputs, ApiError> {
     let mut inputs = located.inputs.ok_or_else(|| ApiError::unavailable("no inputs came"))?;
-    let pull = |(blob, sources)| worker.obtain(blob, Origin::Pulled(sources, Lane::Proofs));
+    let pull = |(blob, sources)| worker.obtain(blob, Origin::Pulled(sources, cargo.lane()));
     let pulled = try_join_all(located.blobs.into_iter().map(pull));
     let pulled =
         worker.hops.time(Some(cargo), Hop::Gather, pulled).await.map_err(ApiError::unavailable)?;

@@ -41,14 +41,14 @@ pub(crate) struct Transfers {
     hash_pool: ThreadPool,
     /// Pushes queue here and not in the network, where they could not be cancelled or timed.
     queues: Mutex<BTreeMap<(Source, Lane), Weak<Semaphore>>>,
-    pulls: [Semaphore; 2],
+    pulls: [Semaphore; Lane::COUNT],
     /// When each pull of a proof began to wait for its share, oldest first.
     queued_pulls: Mutex<VecDeque<Weak<Instant>>>,
 }
 
 impl Transfers {
     pub(crate) fn new(transport: Arc<dyn Transport>, hash_pool: ThreadPool) -> Transfers {
-        let pulls = [(); 2].map(|()| Semaphore::new(PULL_BUDGET_BYTES as usize));
+        let pulls = [(); Lane::COUNT].map(|()| Semaphore::new(PULL_BUDGET_BYTES as usize));
         Transfers {
             transport,
             hash_pool,
@@ -89,7 +89,7 @@ impl Transfers {
     pub(crate) async fn pull(&self, blob: Blob, sources: &[Source], lane: Lane) -> Option<Content> {
         let budget = &self.pulls[lane as usize];
         let queued_at = Arc::new(Instant::now());
-        self.queued_pulls.lock().extend((lane == Lane::Proofs).then(|| Arc::downgrade(&queued_at)));
+        self.queued_pulls.lock().extend((lane != Lane::Bulk).then(|| Arc::downgrade(&queued_at)));
         let _share = budget.acquire_many(blob.size.min(PULL_BUDGET_BYTES.into()) as u32).await;
         drop(queued_at);
         // An answer may have to queue behind all the others, and a hedge would only add to them.

@@ -62,6 +62,8 @@ impl Worker for Local {
 
     async fn introduce(&self, _: Vec<Source>) {}
 
+    async fn keep_warm(&self) {}
+
     async fn read(&self, blob: Blob, range: Range<usize>) -> Lookup<Bytes> {
         let bytes = self.latest.lock();
         let found = (Blob::of(&bytes) == blob).then(|| bytes.slice(clamp(&range, bytes.len())));

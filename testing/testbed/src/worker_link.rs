@@ -73,6 +73,10 @@ impl Worker for WorkerLink {
         self.worker.introduce(peers).await;
     }
 
+    async fn keep_warm(&self) {
+        self.worker.keep_warm().await;
+    }
+
     fn status(&self) -> WorkerStatus {
         self.worker.status()
     }

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -54,9 +55,15 @@ impl Announcer {
             // A market that replays the log may still list a key that has been removed.
             let mut all = workers.directory.all();
             all.retain(|source| peers.id_of(source.coordinator).is_some());
-            for at in workers.not_introduced_to(&all) {
+            let keep_warm = replica.has_short_window.load(Ordering::Relaxed);
+            for at in workers.not_introduced_to(&all, keep_warm) {
                 let all = all.clone();
-                tasks.spawn(async move { at.worker.introduce(all).await });
+                tasks.spawn(async move {
+                    at.worker.introduce(all).await;
+                    if keep_warm {
+                        at.worker.keep_warm().await;
+                    }
+                });
             }
             let _ = timeout(INTERVAL, workers.changed.notified()).await;
         }

@@ -19,7 +19,7 @@ use super::Writes;
 use crate::machine::ThreadPool;
 use crate::replica::CheckState;
 use crate::storage::{Body, Content, WorkerHandle};
-use crate::vetting::{Case, Ruling, Turn, has_majority_copies};
+use crate::vetting::{Case, Ruling, Turn, cargo, has_majority_copies};
 
 /// How long a delivery waits for the offer that its notice foretold. That outlasts an election.
 const OFFER_PATIENCE: Duration = Duration::from_secs(2);
@@ -154,8 +154,11 @@ impl Writes {
             return Ok(receipt);
         }
         let call = Arc::new(());
-        let charge = |market: &Market| self.charge_account(&request, named, &call, market);
-        let held = self.replica.look(charge).await?;
+        let charge = |market: &Market| {
+            let held = self.charge_account(&request, named, &call, market);
+            held.map(|held| (held, cargo(&request, market)))
+        };
+        let (held, cargo) = self.replica.look(charge).await?;
         let arrival = arrival.await?;
         if let Request::Submit(signed) = &request
             && !self.room.tries.take(signed.request.batch)
@@ -171,7 +174,7 @@ impl Writes {
                 body
             }
         };
-        let mut case = Arc::new(Case { sealed, request, body });
+        let mut case = Arc::new(Case { sealed, request, body, cargo });
         let place = match self.room.uploads.enter(case.clone()) {
             Ok(place) => place,
             Err(reason) => return Err(self.queues.turn_away(case, reason).await),

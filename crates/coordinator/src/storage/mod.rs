@@ -201,7 +201,8 @@ impl Storage {
         content: Content,
         keep_until: LeaseTime,
     ) -> Result<bool, Stopped> {
-        match self.workers.store(&Body::Here(content), keep_until).await {
+        match self.workers.store(&Body::Here(content), coppice_worker::Lane::Bulk, keep_until).await
+        {
             Err(Abstention::NoSpace) => Ok(false),
             stored => stored.map(|()| true).or(Err(Stopped)),
         }

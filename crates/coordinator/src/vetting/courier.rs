@@ -13,7 +13,7 @@ use bytes::Bytes;
 use coppice_proof::Address;
 use coppice_protocol::balance::Transfer;
 use coppice_protocol::codec;
-use coppice_worker::{Cargo, Hop, Source, until_sent};
+use coppice_worker::{Hop, Lane, Source, until_sent};
 use futures::FutureExt;
 use futures::future::join_all;
 use tokio::sync::{Semaphore, SemaphorePermit};
@@ -24,7 +24,6 @@ use super::group::Group;
 use super::grouping::Grouping;
 use super::widening::time_for_bytes;
 use super::{Case, Gatherer, Report, has_majority_copies};
-use crate::machine::Lane;
 use crate::peers::Topic;
 use crate::storage::{Booking, is_long};
 use crate::strain::Strain;
@@ -86,7 +85,7 @@ impl Gatherer {
 
 impl Courier {
     pub(super) fn is_for_proofs(&self) -> bool {
-        self.grouping.lane == Lane::Proofs
+        self.grouping.is_for_proofs
     }
 
     /// Delivers a group, and brings the peer's report back. A group without long blobs comes `packed`,
@@ -177,11 +176,11 @@ impl Courier {
         let cases = || group.cases.iter();
         let whole = self.book_whole(group).await;
         let (mut targets, mut pushes) = (Vec::new(), Vec::new());
-        for ((case, had_spread), &cargo) in cases().zip(&group.has_spread).zip(&group.cargoes) {
+        for (case, had_spread) in cases().zip(&group.has_spread) {
             let target = self.target(case, *had_spread || is_set_aside, whole.as_ref()).await;
-            self.gatherer.workers.hops().note(cargo, Hop::Room, began.elapsed());
+            self.gatherer.workers.hops().note(case.cargo, Hop::Room, began.elapsed());
             targets.push(target.as_ref().map(|(to, _)| to.clone()));
-            pushes.extend(target.map(|(to, transfer)| self.push(case, cargo, to, transfer)));
+            pushes.extend(target.map(|(to, transfer)| self.push(case, to, transfer)));
         }
         let due_at = Instant::now() + LONGEST_ROUND_TRIP + time_for_bytes(group.bytes());
         let overdue = || targets.iter().any(Option::is_some).then(|| due_at.elapsed());
@@ -208,9 +207,8 @@ impl Courier {
     /// The one worker that gets all of a group of loose witnesses, so that a slow worker holds up only its own groups.
     /// Any other group is spread, since several connections carry it sooner.
     async fn book_whole(&self, group: &Group) -> Option<Booking> {
-        let lane = self.grouping.push_lane;
-        (lane == coppice_worker::Lane::Bulk && group.is_placed()).then_some(())?;
-        self.gatherer.workers.directory.book(self.peer, lane, group.bytes()).await
+        (group.is_placed() && group.cases.iter().all(|it| it.lane() == Lane::Bulk)).then_some(())?;
+        self.gatherer.workers.directory.book(self.peer, Lane::Bulk, group.bytes()).await
     }
 
     /// The worker to which a case's bytes are pushed, unless they are short or have gone round by another
@@ -229,7 +227,7 @@ impl Courier {
         } else if let Some(whole) = whole {
             Some((whole.to.clone(), None))
         } else if has_majority_copies(&case.request) {
-            let (lane, bytes) = (self.grouping.push_lane, case.body.blob().size);
+            let (lane, bytes) = (case.lane(), case.body.blob().size);
             let booking = workers.directory.book(self.peer, lane, bytes).await?;
             Some((booking.to, Some(booking.transfer)))
         } else {
@@ -238,16 +236,10 @@ impl Courier {
     }
 
     /// Says how long the push waited, if it arrived. The log's acceptance of a placed blob ends its push.
-    async fn push(
-        &self,
-        case: &Case,
-        cargo: Option<Cargo>,
-        to: Source,
-        transfer: Option<Transfer>,
-    ) -> Option<Duration> {
+    async fn push(&self, case: &Case, to: Source, transfer: Option<Transfer>) -> Option<Duration> {
         let Gatherer { replica, workers, strain, .. } = &*self.gatherer;
         let (from, blob) = (case.worker(workers), case.body.blob());
-        let (push, began) = (from.worker.push(blob, to, self.grouping.push_lane), Instant::now());
+        let (push, began) = (from.worker.push(blob, to, case.lane()), Instant::now());
         let timer = self.is_for_proofs().then(|| strain.time_push(self.peer, blob.size));
         let pushed = if has_majority_copies(&case.request) {
             let check_state = replica.holdings.lock().check_state(&case.request)?;
@@ -258,8 +250,8 @@ impl Courier {
         transfer.filter(|_| pushed.is_err()).inspect(Transfer::fail);
         timer.filter(|_| pushed.is_ok()).into_iter().for_each(|timer| timer.arrived());
         let waited = Duration::from(pushed.ok()?);
-        workers.hops().note(cargo, Hop::PushWait, waited);
-        workers.hops().note(cargo, Hop::Push, began.elapsed().saturating_sub(waited));
+        workers.hops().note(case.cargo, Hop::PushWait, waited);
+        workers.hops().note(case.cargo, Hop::Push, began.elapsed().saturating_sub(waited));
         Some(waited)
     }
 }

@@ -46,7 +46,7 @@ impl Gatherer {
         mut queue: mpsc::Receiver<Waiting>,
         grouping: Grouping,
     ) {
-        let Grouping { most_cases, most_bytes, spacing, slack, .. } = grouping;
+        let Grouping { most_cases, most_bytes, spacing, slack, is_tight, .. } = grouping;
         let (mut couriers, mut rota) = (Couriers::new(self.clone(), grouping), Rota::default());
         let mut left_over = None;
         while let Some(first) =
@@ -77,7 +77,7 @@ impl Gatherer {
             if size < most_bytes && left_over.is_none() {
                 let (began, batching) = (Instant::now(), self.strain.batching_delay());
                 let _ = timeout(spacing, has_quorum).await;
-                if has_room && batching > spacing {
+                if has_room && batching > spacing && !is_tight {
                     sleep_until(began + batching).await;
                 }
             }
@@ -102,10 +102,7 @@ impl Gatherer {
                 |it: &Waiting| !it.holders.is_empty() || holdings.has_spread(&it.case.request, 0);
             waiting.iter().map(|it| (it.case.clone(), has_spread(it))).collect()
         };
-        (
-            Group::new(cases, waiting.iter().map(|it| it.cargo).collect(), duties, &self.workers),
-            parts,
-        )
+        (Group::new(cases, duties, &self.workers), parts)
     }
 
     /// The longest that a group may go to a bare majority only.
@@ -229,8 +226,9 @@ impl Dispatch {
     }
 }
 
-/// Whether two cases go to the same coordinators.
+/// Whether two cases go to the same coordinators, and in the same lane.
 fn goes_with(one: &Waiting, other: &Waiting) -> bool {
     has_majority_copies(&one.case.request) == has_majority_copies(&other.case.request)
         && one.holders == other.holders
+        && one.case.lane() == other.case.lane()
 }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use coppice_proof::{Address, MachineName};
 use coppice_protocol::SignedRequest;
-use coppice_worker::{Cargo, Source, Staged};
+use coppice_worker::{Source, Staged};
 use serde::{Deserialize, Serialize};
 
 use super::{Case, has_majority_copies};
@@ -65,30 +65,18 @@ pub(super) struct Group {
     pub(super) duties: Duties,
     /// For each case, whether its bytes had gone round before this group was formed.
     pub(super) has_spread: Vec<bool>,
-    pub(super) cargoes: Vec<Option<Cargo>>,
     /// The built-in worker pushes the long blobs that are in this process, and serves their pulls.
     _staged: Vec<Staged>,
 }
 
 impl Group {
-    pub(super) fn new(
-        cases: Vec<(Arc<Case>, bool)>,
-        cargoes: Vec<Option<Cargo>>,
-        duties: Duties,
-        workers: &Workers,
-    ) -> Group {
+    pub(super) fn new(cases: Vec<(Arc<Case>, bool)>, duties: Duties, workers: &Workers) -> Group {
         let (cases, has_spread): (Vec<_>, _) = cases.into_iter().unzip();
         let stage = |case: &Arc<Case>| match &case.body {
             Body::Here(it) if is_long(it.blob()) => Some(workers.built_in.stage(it.clone())),
             _ => None,
         };
-        Group {
-            _staged: cases.iter().filter_map(stage).collect(),
-            cases,
-            duties,
-            has_spread,
-            cargoes,
-        }
+        Group { _staged: cases.iter().filter_map(stage).collect(), cases, duties, has_spread }
     }
 
     pub(super) fn is_placed(&self) -> bool {

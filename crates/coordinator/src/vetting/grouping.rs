@@ -14,8 +14,10 @@ use crate::machine::Lane;
 pub(super) struct Grouping {
     /// That of the parcels.
     pub(super) lane: Lane,
-    /// That of the long blobs.
-    pub(super) push_lane: coppice_worker::Lane,
+    /// Whether bonds depend on the cases.
+    pub(super) is_for_proofs: bool,
+    /// Whether every moment counts, so that no group waits to grow when the node is under strain.
+    pub(super) is_tight: bool,
     pub(super) most_cases: usize,
     /// A group stops growing at this size.
     pub(super) most_bytes: u64,
@@ -29,20 +31,20 @@ pub(super) struct Grouping {
 impl Grouping {
     pub(super) const PROOFS: Grouping = Grouping {
         lane: Lane::Proofs,
-        push_lane: coppice_worker::Lane::Proofs,
+        is_for_proofs: true,
+        is_tight: false,
         most_cases: MAX_GROUP,
         most_bytes: 2 << 20,
         spacing: Duration::from_millis(25),
         slack: Duration::from_millis(150),
     };
 
+    pub(super) const TIGHT_PROOFS: Grouping =
+        Grouping { is_tight: true, spacing: Duration::from_millis(5), ..Grouping::PROOFS };
+
     /// A batch's finding lists its every leaf, so only a few go in one report.
-    pub(super) const BATCHES: Grouping = Grouping {
-        lane: Lane::Bulk,
-        push_lane: coppice_worker::Lane::Bulk,
-        most_cases: 8,
-        ..Grouping::PROOFS
-    };
+    pub(super) const BATCHES: Grouping =
+        Grouping { lane: Lane::Bulk, is_for_proofs: false, most_cases: 8, ..Grouping::PROOFS };
 
     /// For programs, and for the witnesses of batches that are not tight. No lease waits for them, and to widen a
     /// group doubles its copies just when the workers are busiest.
@@ -54,9 +56,12 @@ impl Grouping {
         ..Grouping::BATCHES
     };
 
-    /// They wait behind no other rollup's witnesses, which come in bursts of hundreds of megabytes.
+    /// They wait behind no other rollup's witnesses, which come in bursts of hundreds of megabytes, and their
+    /// parcels behind no batch. A group is as late as its slowest witness, so it has at most about a row.
     pub(super) const TIGHT_WITNESSES: Grouping = Grouping {
-        push_lane: coppice_worker::Lane::Proofs,
+        lane: Lane::Proofs,
+        is_tight: true,
+        most_bytes: 6 << 20,
         spacing: Duration::from_millis(10),
         ..Grouping::UPLOADS
     };

@@ -24,8 +24,10 @@ impl Queues {
             let bytes = examiner.storage.read_own(request.blob()?).await?;
             let body = Body::Here(examiner.quick_pool.run(|| Content::new(bytes)).await);
             (Some(body.blob()) == request.blob()).then_some(())?;
-            let ruled =
-                self.enqueue(Arc::new(Case { sealed, request, body }), 0, None).await.ok()?;
+            let ruled = self
+                .enqueue(Arc::new(Case { sealed, request, body, cargo: None }), 0, None)
+                .await
+                .ok()?;
             examiner.tasks.spawn(ruled.map(|_| drop((share, round))));
             Some(())
         };

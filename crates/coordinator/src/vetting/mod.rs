@@ -47,9 +47,10 @@ mod vote;
 mod widening;
 
 use coppice_market::{Market, UploadTarget};
+use coppice_proof::Tree;
 use coppice_protocol::SignedRequest;
 use coppice_protocol::log::{Attestation, NodeSigned, Request};
-use coppice_worker::Cargo;
+use coppice_worker::{Cargo, Lane};
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::budget::Budget;
@@ -67,6 +68,20 @@ pub(crate) struct Case {
     pub(crate) sealed: SignedRequest,
     pub(crate) request: Request,
     pub(crate) body: Body,
+    /// See [`cargo`]. It is unset in the rare cases that are taken up from the disk.
+    pub(crate) cargo: Option<Cargo>,
+}
+
+impl Case {
+    /// The lane of its bytes.
+    fn lane(&self) -> Lane {
+        lane_of(&self.request, self.cargo)
+    }
+}
+
+fn lane_of(request: &Request, cargo: Option<Cargo>) -> Lane {
+    let usual = if matches!(request, Request::Deliver(_)) { Lane::Proofs } else { Lane::Bulk };
+    cargo.map_or(usual, Cargo::lane)
 }
 
 /// Whether a request's blob is *placed*: kept by a majority only, and there by any worker. It must agree
@@ -87,13 +102,20 @@ fn is_tight(request: &Request, market: &Market) -> bool {
     }
 }
 
-/// What a request brings, if that is placed.
+/// What a request brings, if that is placed. Any rollup can send its witnesses early, so that alone does
+/// not put them ahead of others' bytes.
 pub(crate) fn cargo(request: &Request, market: &Market) -> Option<Cargo> {
-    has_majority_copies(request).then(|| match (request, is_tight(request, market)) {
-        (Request::Upload(_), true) => Cargo::TightWitness,
-        (Request::Upload(_), false) => Cargo::Witness,
-        (_, true) => Cargo::TightProof,
-        (_, false) => Cargo::Proof,
+    has_majority_copies(request).then(|| {
+        match (batch_of_witness(request), is_tight(request, market)) {
+            (Some(batch), true)
+                if market.is_tight(batch) || market.would_be_tight(batch.rollup, Tree::MAX) =>
+            {
+                Cargo::TightWitness
+            }
+            (Some(_), _) => Cargo::Witness,
+            (None, true) => Cargo::TightProof,
+            (None, false) => Cargo::Proof,
+        }
     })
 }
 

@@ -1,7 +1,7 @@
 //! The way into vetting: where a case waits for its group.
 //!
 //! Batches have a queue of their own, so that no proof waits for one. So do long proofs, which go to
-//! fewer coordinators. Each backend has all three again, so that one which hangs holds up no other
+//! fewer coordinators, and those of tight batches. Each backend has all of those again, so that one which hangs holds up no other
 //! system's cases. Programs and witnesses have one for each worker that they come to, so that a slow worker holds up
 //! only its own, and its clients see that. The witnesses of tight batches have the last.
 
@@ -18,7 +18,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use super::gather::Waiting;
 use super::grouping::Grouping;
-use super::{Case, Examiner, Gatherer, Ruling, Turn, cargo, has_majority_copies, is_tight};
+use super::{Case, Examiner, Gatherer, Ruling, Turn, has_majority_copies, is_tight};
 use crate::replica::Replica;
 
 const QUEUE: usize = 8_192;
@@ -45,6 +45,7 @@ struct Lines {
     early_batches: mpsc::Sender<Waiting>,
     proofs: mpsc::Sender<Waiting>,
     long_proofs: mpsc::Sender<Waiting>,
+    tight_proofs: mpsc::Sender<Waiting>,
 }
 
 fn queue(gatherer: &Arc<Gatherer>, grouping: Grouping) -> mpsc::Sender<Waiting> {
@@ -59,6 +60,7 @@ fn lines(gatherer: &Arc<Gatherer>) -> Arc<Lines> {
         early_batches: queue(gatherer, Grouping::BATCHES),
         proofs: queue(gatherer, Grouping::PROOFS),
         long_proofs: queue(gatherer, Grouping::PROOFS),
+        tight_proofs: queue(gatherer, Grouping::TIGHT_PROOFS),
     })
 }
 
@@ -98,23 +100,20 @@ impl Queues {
         spare: usize,
         turn: Option<Arc<Turn>>,
     ) -> Result<oneshot::Receiver<Result<Ruling, ApiError>>, ApiError> {
-        let Lines { batches, early_batches, proofs, long_proofs } =
+        let Lines { batches, early_batches, proofs, long_proofs, tight_proofs } =
             &*self.lines_for(&case.request).await;
         let appraise = |market: &Market| {
             let holders =
                 has_majority_copies(&case.request).then(|| arrival_holders(&case.request, market));
-            (
-                is_tight(&case.request, market),
-                cargo(&case.request, market),
-                holders.unwrap_or_default(),
-            )
+            (is_tight(&case.request, market), holders.unwrap_or_default())
         };
-        let (is_tight, cargo, holders) = self.replica.look(appraise).await;
+        let (is_tight, holders) = self.replica.look(appraise).await;
         let queue = match &case.request {
             early if self.replica.is_early(early).await => early_batches,
             Request::Submit(_) => batches,
             Request::Upload(_) if is_tight => &self.tight_witnesses,
             Request::Upload(_) => &self.uploads_for(&case),
+            long if has_majority_copies(long) && is_tight => tight_proofs,
             long if has_majority_copies(long) => long_proofs,
             _ => proofs,
         };
@@ -123,7 +122,6 @@ impl Queues {
             case,
             spare,
             is_tight,
-            cargo,
             queued_at: Instant::now(),
             holders,
             ruling,

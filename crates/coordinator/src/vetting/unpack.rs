@@ -7,13 +7,13 @@ use coppice_market::{Market, Preview};
 use coppice_proof::Address;
 use coppice_protocol::log::{MAX_GROUP, Request};
 use coppice_protocol::{Opener, SignedRequest, codec};
-use coppice_worker::{Hop, Lane, Origin};
+use coppice_worker::{Hop, Origin};
 use futures::future::join_all;
 use tokio::time::timeout;
 
 use super::examine::CATCH_UP;
 use super::group::{Carriage, Duties, Parcel};
-use super::{Case, Examiner, Report, cargo, has_majority_copies};
+use super::{Case, Examiner, Report, cargo, has_majority_copies, lane_of};
 use crate::replica::Opinion;
 use crate::storage::{Body, Content};
 
@@ -61,30 +61,32 @@ impl Examiner {
         let is_placed = has_majority_copies(&request);
         self.replica.until_batch_is_known(&request).await;
         self.replica.may_vet_early(&request).await;
+        if let Carriage::Enclosed(content) = carriage {
+            return Some(Arc::new(Case {
+                sealed,
+                request,
+                body: Body::Here(content),
+                cargo: None,
+            }));
+        }
+        // Once the log has accepted a placed blob, that blob has its holders.
+        let cargo_if_wanted = |market: &Market| {
+            let is_wanted = matches!(self.replica.preview(&request, market), Ok(Preview::Vet(_)));
+            cargo(&request, market).filter(|_| is_wanted)
+        };
+        let cargo = if is_placed { Some(self.replica.look(cargo_if_wanted).await?) } else { None };
         let (at, origin) = match carriage {
-            Carriage::Enclosed(content) => {
-                return Some(Arc::new(Case { sealed, request, body: Body::Here(content) }));
-            }
-            Carriage::PushedTo(name) => (workers.named(name), Origin::Pushed),
             Carriage::PullFrom(name) => {
                 let sources = Vec::from_iter(workers.directory.find(gateway, name));
-                let is_proof = matches!(request, Request::Deliver(_));
-                let lane = if is_proof { Lane::Proofs } else { Lane::Bulk };
-                (Some(workers.next()), Origin::Pulled(sources, lane))
+                (Some(workers.next()), Origin::Pulled(sources, lane_of(&request, cargo)))
             }
+            Carriage::PushedTo(name) => (workers.named(name), Origin::Pushed),
+            Carriage::Enclosed(_) => return None,
         };
-        let (at, cargo) = if is_placed {
-            // Once the log has accepted a placed blob, that blob has its holders.
-            let appraise = |it: &Market| (self.replica.preview(&request, it), cargo(&request, it));
-            let (preview, cargo) = self.replica.look(appraise).await;
-            matches!(preview, Ok(Preview::Vet(_))).then_some(())?;
-            (workers.holder(blob).or(at)?, cargo)
-        } else {
-            (workers.built_in_handle(), None)
-        };
+        let at = if is_placed { workers.holder(blob).or(at)? } else { workers.built_in_handle() };
         let body = Box::pin(workers.fetch(at, blob, origin));
         let body = workers.hops().time(cargo, Hop::Receive, body).await?;
-        Some(Arc::new(Case { sealed, request, body }))
+        Some(Arc::new(Case { sealed, request, body, cargo }))
     }
 }
 

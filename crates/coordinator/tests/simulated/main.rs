@@ -81,6 +81,7 @@ mod standby;
 mod stops;
 mod terms;
 mod ticks;
+mod tight_lane;
 mod uneven_workers;
 mod unread_answers;
 mod unread_work;

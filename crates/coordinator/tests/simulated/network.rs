@@ -102,6 +102,8 @@ pub(crate) struct Links {
     pub(crate) thin_lines: OnceLock<ThinLines>,
     pub(crate) workers: WorkerLinks,
     pub(crate) slow_workers: SlowWorkers,
+    /// No push between workers in one of these ever ends.
+    pub(crate) stuck_lanes: Mutex<Vec<coppice_worker::Lane>>,
 }
 
 impl Links {

@@ -131,6 +131,9 @@ impl WorkerPlug {
 #[async_trait]
 impl Transport for WorkerPlug {
     async fn push(&self, to: &Source, bytes: Bytes, lane: Lane) -> bool {
+        if self.links.stuck_lanes.lock().contains(&lane) {
+            return std::future::pending().await;
+        }
         for (coordinator, name) in [(self.coordinator, self.name), (to.coordinator, to.worker)] {
             let line =
                 name.and_then(|it| self.links.slow_workers.lock().get(&(coordinator, it)).cloned());

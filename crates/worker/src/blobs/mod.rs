@@ -70,6 +70,7 @@ pub struct Content {
     prelude: Bytes,
     bytes: Bytes,
     is_cacheable: bool,
+    is_urgent: bool,
 }
 
 impl Content {
@@ -84,12 +85,17 @@ impl Content {
     pub(crate) fn with_digest(digest: Digest, bytes: Bytes) -> Self {
         let length = bytes.len().try_into().expect("messages are far shorter than 4 GiB");
         let header = Header { digest, length };
-        Self { header, prelude: header.encode(&bytes), bytes, is_cacheable: true }
+        Self { header, prelude: header.encode(&bytes), bytes, is_cacheable: true, is_urgent: false }
     }
 
     /// Marks bytes that nobody will read soon, so that storing them pushes nothing out of the cache.
     pub fn uncached(self) -> Self {
         Self { is_cacheable: false, ..self }
+    }
+
+    /// Marks bytes that are to be synced before any others that wait for the disk.
+    pub fn urgent_if(self, is_urgent: bool) -> Self {
+        Self { is_urgent: self.is_urgent || is_urgent, ..self }
     }
 
     /// The name by which the market knows these bytes.

@@ -1,4 +1,4 @@
-//! Group commit: whatever arrives during one sync shares the next.
+//! Group commit: whatever arrives during one sync shares the next. What is urgent goes first.
 
 use std::{collections::HashSet, io, sync::Arc, time::Duration};
 
@@ -104,7 +104,9 @@ impl Writer {
 
     /// Saves a group at the segment's `end`, and says whether that had room.
     async fn commit(&mut self, segment: SegmentId, end: &mut u64) -> Result<bool, DiskFailure> {
-        self.meter.lock().begin(self.waiting[0].queued_at);
+        let oldest = self.waiting.iter().map(|it| it.queued_at).min();
+        self.meter.lock().begin(oldest.expect("some blob waits"));
+        self.waiting.sort_by_key(|it| !it.content.is_urgent);
         let mut bytes = 0;
         let fits = |it: &&Append| {
             bytes += stored_length(it.content.header.length);

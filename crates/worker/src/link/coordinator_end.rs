@@ -47,8 +47,13 @@ pub async fn accept(
                 Err("the worker runs a release before 0.4; upgrade the worker".into())
             }
             Some(greeting) => {
+                let knows_the_tight_lane = greeting.knows_the_tight_lane();
                 let status = Mutex::new(WorkerStatus { name, ..greeting.status });
-                let worker = Arc::new(RemoteWorker { caller: end.caller.clone(), status });
+                let worker = Arc::new(RemoteWorker {
+                    caller: end.caller.clone(),
+                    status,
+                    knows_the_tight_lane,
+                });
                 attach(worker.clone()).map(|coordinator| CoordinatorServer { coordinator, worker })
             }
         };
@@ -64,6 +69,7 @@ pub async fn accept(
 struct RemoteWorker {
     caller: Arc<Caller>,
     status: Mutex<WorkerStatus>,
+    knows_the_tight_lane: bool,
 }
 
 impl RemoteWorker {
@@ -72,7 +78,12 @@ impl RemoteWorker {
         call: WorkerCall,
         attachment: Bytes,
     ) -> Result<T, Abstention> {
-        self.caller.call(&call, attachment).await.ok_or(Abstention::Unreachable)?.0
+        self.ask(call, attachment).await.ok_or(Abstention::Unreachable)?
+    }
+
+    async fn ask<T: DeserializeOwned>(&self, call: WorkerCall, attachment: Bytes) -> Option<T> {
+        let call = if self.knows_the_tight_lane { call } else { call.without_the_tight_lane()? };
+        Some(self.caller.call(&call, attachment).await?.0)
     }
 }
 
@@ -131,7 +142,11 @@ impl Worker for RemoteWorker {
     }
 
     async fn introduce(&self, peers: Vec<Source>) {
-        self.caller.call::<()>(&WorkerCall::Introduce(peers), Bytes::new()).await;
+        self.ask::<()>(WorkerCall::Introduce(peers), Bytes::new()).await;
+    }
+
+    async fn keep_warm(&self) {
+        self.ask::<()>(WorkerCall::KeepWarm, Bytes::new()).await;
     }
 
     fn status(&self) -> WorkerStatus {

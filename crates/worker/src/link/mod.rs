@@ -12,6 +12,8 @@ mod notice;
 mod peers;
 mod redirect;
 mod rpc;
+#[cfg(test)]
+mod tests;
 mod worker_end;
 
 use std::io;
@@ -73,6 +75,10 @@ impl Greeting {
     fn states_release(&self) -> bool {
         self.status.name.to_string().starts_with("release ")
     }
+
+    fn knows_the_tight_lane(&self) -> bool {
+        !self.status.name.to_string().starts_with("release 0.4.")
+    }
 }
 
 /// The calls of [`crate::Worker`].
@@ -87,6 +93,25 @@ enum WorkerCall {
     Sweep(Sweep),
     Introduce(Vec<Source>),
     CheckSpan(Blob, Whence, Box<SpanTask>),
+    KeepWarm,
+}
+
+impl WorkerCall {
+    /// The call for a worker that would end its link over the tight lane, if one is needed.
+    fn without_the_tight_lane(mut self) -> Option<WorkerCall> {
+        match &mut self {
+            WorkerCall::KeepWarm => return None,
+            WorkerCall::Push(.., lane @ Lane::Tight)
+            | WorkerCall::Fetch(_, Whence::Pulled(_, lane @ Lane::Tight))
+            | WorkerCall::Store(_, Whence::Pulled(_, lane @ Lane::Tight), _)
+            | WorkerCall::Check(_, Whence::Pulled(_, lane @ Lane::Tight), _)
+            | WorkerCall::CheckSpan(_, Whence::Pulled(_, lane @ Lane::Tight), _) => {
+                *lane = Lane::Proofs
+            }
+            _ => {}
+        }
+        Some(self)
+    }
 }
 
 /// An [`Origin`], less the bytes that are its call's attachment.

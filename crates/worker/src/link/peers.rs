@@ -2,17 +2,19 @@
 //!
 //! The connections carry the same [calls](super::rpc) as a link does. Those for proofs are made as
 //! soon as a peer is introduced, and made again after every loss, so no proof waits for a handshake.
+//! Once some rollup has a short window, the same goes for the tight lane, which also gets [ballast](tcp::warm).
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
 use coppice_market::Blob;
-use coppice_proof::{Address, MAX_WITNESS_BYTES, MachineName};
-use coppice_protocol::codec;
+use coppice_proof::{Address, Digest, MAX_WITNESS_BYTES, MachineName};
+use coppice_protocol::{codec, tcp};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncRead, AsyncWrite};
@@ -34,6 +36,10 @@ const PEER_TIMEOUT: Duration = Duration::from_secs(5);
 const INTRODUCTION_DELAY: Duration = Duration::from_secs(3);
 /// The memory for one member's unhashed pushes. The same again is for its unsent replies.
 const BYTES_PER_MEMBER: usize = 4 * MAX_WITNESS_BYTES as usize;
+/// The witnesses of one block, which the tight connections from one member to another carry between them.
+const BLOCK_BYTES: usize = 96 << 20;
+/// The most that one connection is warmed for.
+const MOST_WARM_BYTES: usize = 8 << 20;
 
 /// A worker, as its certificate names it. A built-in worker has only its coordinator's address.
 pub type PeerName = (Address, Option<MachineName>);
@@ -42,6 +48,9 @@ pub type PeerName = (Address, Option<MachineName>);
 pub trait Dial: Send + Sync + 'static {
     /// A stream of bytes.
     type Stream: AsyncRead + AsyncWrite + Send + Unpin;
+
+    /// Whether its streams gain and lose speed as TCP's do. They then get ballast, and heartbeats in pairs.
+    const HAS_SLOW_START: bool = false;
 
     /// A stream whose other end has proved to be `peer`.
     fn dial(&self, peer: &Source) -> impl Future<Output = io::Result<Self::Stream>> + Send;
@@ -53,9 +62,12 @@ pub struct Peers<D> {
     dialler: Arc<D>,
     runtime: Handle,
     introduced: watch::Sender<BTreeSet<PeerName>>,
-    connections: Mutex<BTreeMap<Source, [Option<Arc<Connection>>; 2]>>,
+    connections: Mutex<Connections>,
+    keeps_warm: AtomicBool,
     budgets: Mutex<BTreeMap<Address, Weak<Budget>>>,
 }
+
+type Connections = BTreeMap<Source, [Option<Arc<Connection>>; Lane::COUNT]>;
 
 /// Dials until it is dropped.
 struct Connection {
@@ -68,16 +80,17 @@ struct Connection {
 enum PeerCall {
     /// The bytes are the call's attachment. The reply says whether they were taken.
     Push,
-    /// The reply says whether its attachment is the bytes.
+    /// The reply says whether its attachment is the bytes. The call's own attachment is dropped, and a blob
+    /// whose digest is zero stands for so many zeros. Ballast makes use of both.
     Get(Blob),
 }
 
 impl<D: Dial> Peers<D> {
     /// The connections of the worker called `own` run on `runtime`.
     pub fn new(own: PeerName, dialler: D, runtime: Handle) -> Arc<Peers<D>> {
-        let (introduced, connections, budgets) = Default::default();
+        let (introduced, connections, keeps_warm, budgets) = Default::default();
         let dialler = Arc::new(dialler);
-        Arc::new(Peers { own, dialler, runtime, introduced, connections, budgets })
+        Arc::new(Peers { own, dialler, runtime, introduced, connections, keeps_warm, budgets })
     }
 
     /// Whether `caller` is a worker of a member. A revoked worker is on nobody's list.
@@ -93,7 +106,12 @@ impl<D: Dial> Peers<D> {
         caller: PeerName,
         mut stream: impl AsyncRead + AsyncWrite + Unpin,
     ) {
-        let server = PeerServer { worker, member: caller.0, budget: self.budget_of(caller.0) };
+        let server = PeerServer {
+            worker,
+            member: caller.0,
+            budget: self.budget_of(caller.0),
+            needs_echoes: D::HAS_SLOW_START,
+        };
         let dismissal = async {
             while self.admits(caller).await {
                 _ = self.introduced.subscribe().wait_for(|it| !it.contains(&caller)).await;
@@ -118,17 +136,46 @@ impl<D: Dial> Peers<D> {
         budget
     }
 
-    fn connect(&self, peer: &Source) -> Arc<Connection> {
+    /// Each time that the connection is made, it is warmed for so many bytes.
+    fn connect(&self, peer: &Source, warm_bytes: usize) -> Arc<Connection> {
         let (report, state) = watch::channel(None);
-        let task = self.runtime.spawn(keep_up(self.dialler.clone(), peer.clone(), report));
-        Arc::new(Connection { state, _task: AbortOnDropHandle::new(task) })
+        let task = keep_up(self.dialler.clone(), peer.clone(), warm_bytes, report);
+        Arc::new(Connection { state, _task: AbortOnDropHandle::new(self.runtime.spawn(task)) })
+    }
+
+    /// Makes the connections that must not wait for their first call.
+    fn connect_ahead(&self, connections: &mut Connections) {
+        let mut remote = BTreeMap::from([(self.own.0, usize::from(self.own.1.is_some()))]);
+        for peer in connections.keys() {
+            *remote.entry(peer.coordinator).or_default() += usize::from(peer.worker.is_some());
+        }
+        // Among how many a worker shares its member's bytes. A built-in worker gets none beside remote ones.
+        let sharers = |(member, name): PeerName| match remote[&member] {
+            0 => Some(1),
+            count => name.and(Some(count)),
+        };
+        // Built-in workers reach each other over their coordinators' connections.
+        for (peer, lanes) in
+            connections.iter_mut().filter(|it| it.0.worker.or(self.own.1).is_some())
+        {
+            lanes[Lane::Proofs as usize].get_or_insert_with(|| self.connect(peer, 0));
+            if self.keeps_warm.load(Relaxed)
+                && let Some((own, theirs)) =
+                    sharers(self.own).zip(sharers((peer.coordinator, peer.worker)))
+            {
+                let bytes = MOST_WARM_BYTES.min(BLOCK_BYTES / (own * theirs));
+                lanes[Lane::Tight as usize].get_or_insert_with(|| self.connect(peer, bytes));
+            }
+        }
     }
 
     /// The attachment of the reply, if the reply says yes.
     async fn call(&self, peer: &Source, lane: Lane, call: PeerCall, bytes: Bytes) -> Option<Bytes> {
         let connection = match self.connections.lock().get_mut(peer) {
-            Some(lanes) => lanes[lane as usize].get_or_insert_with(|| self.connect(peer)).clone(),
-            None => self.connect(peer),
+            Some(lanes) => {
+                lanes[lane as usize].get_or_insert_with(|| self.connect(peer, 0)).clone()
+            }
+            None => self.connect(peer, 0),
         };
         let mut state = connection.state.clone();
         let caller = state.wait_for(Option::is_some).await.ok()?.clone().flatten()?;
@@ -137,9 +184,10 @@ impl<D: Dial> Peers<D> {
     }
 }
 
-async fn keep_up(
-    dialler: Arc<impl Dial>,
+async fn keep_up<D: Dial>(
+    dialler: Arc<D>,
     peer: Source,
+    warm_bytes: usize,
     report: watch::Sender<Option<Option<Arc<Caller>>>>,
 ) {
     loop {
@@ -149,7 +197,9 @@ async fn keep_up(
             welcome.ok_or_else(|| io::Error::other("it runs another version of Coppice"))?;
             let end = End::new();
             report.send_replace(Some(Some(end.caller.clone())));
-            Err::<(), _>(end.run(stream, NoServer).await)
+            let warming = warm(end.caller.clone(), warm_bytes);
+            let _warming = D::HAS_SLOW_START.then(|| AbortOnDropHandle::new(tokio::spawn(warming)));
+            Err::<(), _>(end.run(stream, NoServer { needs_echoes: D::HAS_SLOW_START }).await)
         };
         if let Err(error) = connection.await
             && !matches!(report.send_replace(Some(None)), Some(None))
@@ -158,6 +208,15 @@ async fn keep_up(
         }
         sleep(REDIAL_INTERVAL).await;
     }
+}
+
+/// Pulls come back over the same connection, and are fewer than pushes.
+async fn warm(caller: Arc<Caller>, most: usize) {
+    let round = async |bytes: usize| {
+        let call = PeerCall::Get(Blob { digest: Digest::ZERO, size: bytes as u64 / 4 });
+        caller.call::<bool>(&call, vec![0; bytes].into()).await.map(drop)
+    };
+    tcp::warm(most, round).await;
 }
 
 #[async_trait]
@@ -184,15 +243,16 @@ impl<D: Dial> Transport for Peers<D> {
             if *count > MAX_WORKERS || (peer.coordinator, peer.worker) == self.own {
                 continue;
             }
-            let mut lanes = earlier.remove(peer).unwrap_or_default();
-            // Built-in workers reach each other over their coordinators' connections.
-            if peer.worker.or(self.own.1).is_some() {
-                lanes[Lane::Proofs as usize].get_or_insert_with(|| self.connect(peer));
-            }
-            connections.insert(peer.clone(), lanes);
+            connections.insert(peer.clone(), earlier.remove(peer).unwrap_or_default());
         }
+        self.connect_ahead(&mut connections);
         let names = connections.keys().map(|peer| (peer.coordinator, peer.worker));
         self.introduced.send_replace(names.collect());
+    }
+
+    fn keep_warm(&self) {
+        self.keeps_warm.store(true, Relaxed);
+        self.connect_ahead(&mut self.connections.lock());
     }
 }
 
@@ -213,6 +273,7 @@ struct PeerServer {
     worker: Arc<LocalWorker>,
     member: Address,
     budget: Arc<Budget>,
+    needs_echoes: bool,
 }
 
 impl PeerServer {
@@ -225,7 +286,11 @@ impl PeerServer {
     async fn get(&self, blob: Blob) -> Option<Bytes> {
         let size = u32::try_from(blob.size).ok().filter(|size| *size <= MAX_WITNESS_BYTES)?;
         let share = self.budget.replies.clone().acquire_many_owned(size).await.ok()?;
-        Some(until_sent(self.worker.read(blob, 0..size as usize).await.held()?, share))
+        let bytes = match blob.digest {
+            Digest::ZERO => vec![0; size as usize].into(),
+            _ => self.worker.read(blob, 0..size as usize).await.held()?,
+        };
+        Some(until_sent(bytes, share))
     }
 }
 
@@ -244,10 +309,16 @@ impl Server for PeerServer {
         };
         (codec::encode(&reply.is_some()), reply.unwrap_or_default())
     }
+
+    fn needs_echoes(&self) -> bool {
+        self.needs_echoes
+    }
 }
 
 /// The end that dials takes no calls.
-struct NoServer;
+struct NoServer {
+    needs_echoes: bool,
+}
 
 #[derive(Deserialize)]
 enum NoCall {}
@@ -259,5 +330,9 @@ impl Server for NoServer {
 
     async fn answer(&self, call: NoCall, _: Bytes) -> (Bytes, Bytes) {
         match call {}
+    }
+
+    fn needs_echoes(&self) -> bool {
+        self.needs_echoes
     }
 }

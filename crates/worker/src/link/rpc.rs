@@ -23,6 +23,9 @@ use crate::WorkerStatus;
 
 /// The most calls that one end serves at once. Any more end the link: no sound peer has so many.
 const MAX_CALLS: usize = 1 << 18;
+/// BBR takes no round trip from the receipt of a lone short packet. On a connection that has only such heartbeats its
+/// estimate grows stale, and it stalls the next burst for 200 ms and a round trip to get a new one. Of two packets in flight one counts.
+const ECHO_AFTER: Duration = Duration::from_millis(2);
 
 /// The head of a message. Calls and replies are encoded apart, each as its own type.
 #[derive(Serialize, Deserialize)]
@@ -47,6 +50,11 @@ pub(super) trait Server: Send + Sync + 'static {
         call: Self::Call,
         attachment: Bytes,
     ) -> impl Future<Output = (Bytes, Bytes)> + Send;
+
+    /// Whether bursts cross an ocean here, so that each heartbeat needs [an echo](ECHO_AFTER).
+    fn needs_echoes(&self) -> bool {
+        false
+    }
 
     /// What to send with a heartbeat.
     fn status(&self) -> Option<WorkerStatus> {
@@ -151,7 +159,15 @@ impl End {
         while HEARTBEAT_INTERVAL * silence.fetch_add(1, Ordering::Relaxed) < S::TIMEOUT {
             let head = codec::encode(&Head::Heartbeat(server.status().map(Box::new)));
             let attachment = Bytes::from_static(release::STATEMENT.as_bytes());
-            self.caller.sender.send_now(Lane::SHORT, Message { head, attachment });
+            let send = || {
+                let message = Message { head: head.clone(), attachment: attachment.clone() };
+                self.caller.sender.send_now(Lane::SHORT, message);
+            };
+            send();
+            if server.needs_echoes() {
+                sleep(ECHO_AFTER).await;
+                send();
+            }
             sleep(HEARTBEAT_INTERVAL).await;
         }
     }

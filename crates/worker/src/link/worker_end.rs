@@ -191,6 +191,7 @@ impl Server for WorkerServer {
             }
             WorkerCall::Sweep(sweep) => codec::encode(&worker.sweep(sweep).await),
             WorkerCall::Introduce(peers) => codec::encode(&worker.introduce(peers).await),
+            WorkerCall::KeepWarm => codec::encode(&worker.keep_warm().await),
         };
         (reply, Bytes::new())
     }

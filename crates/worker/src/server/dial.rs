@@ -55,6 +55,8 @@ impl Dialler {
 impl Dial for Dialler {
     type Stream = Stream;
 
+    const HAS_SLOW_START: bool = true;
+
     async fn dial(&self, peer: &Source) -> io::Result<Stream> {
         self.connect(peer, PEER_NAME).await
     }

@@ -151,13 +151,14 @@ impl Workers {
         listings.collect()
     }
 
-    /// The workers that have yet to be told that `peers` are all the workers. Each is given only once.
-    pub(crate) fn not_introduced_to(&self, peers: &[Source]) -> Vec<WorkerHandle> {
+    /// The workers that have yet to be told that `peers` are all the workers, and whether to `keep_warm`. Each is given only once.
+    pub(crate) fn not_introduced_to(&self, peers: &[Source], keep_warm: bool) -> Vec<WorkerHandle> {
         let state = &mut *self.state.lock();
-        let (known, last) =
-            mem::replace(&mut state.introduced, (peers.to_vec(), state.last_number));
+        let (known, kept_warm, last) =
+            mem::replace(&mut state.introduced, (peers.to_vec(), keep_warm, state.last_number));
         let all = state.handles().into_iter().chain([self.built_in_handle()]);
-        all.filter(|at| known != peers || at.number > Some(last)).collect()
+        all.filter(|at| known != peers || kept_warm != keep_warm || at.number > Some(last))
+            .collect()
     }
 
     /// How other workers reach one worker of this coordinator.

@@ -26,7 +26,7 @@ use coppice_worker::blobs::Lookup;
 use coppice_worker::blobs::{Content, WHOLE};
 use coppice_worker::link::MAX_WORKERS;
 use coppice_worker::{
-    Abstention, Checked, Hops, LocalWorker, Origin, Source, Worker, WorkerStatus,
+    Abstention, Checked, Hops, Lane, LocalWorker, Origin, Source, Worker, WorkerStatus,
 };
 use futures::stream::{FuturesUnordered, StreamExt};
 use parking_lot::Mutex;
@@ -97,8 +97,8 @@ struct State {
     lost: BTreeSet<Blob>,
     /// Those of the lost blobs that their worker has failed to give. Its reads may work again.
     unread: BTreeSet<Blob>,
-    /// The latest list of all workers, and the last number of those that were given it.
-    introduced: (Vec<Source>, u64),
+    /// The latest list of all workers, whether to keep warm, and the last number of those that were told so.
+    introduced: (Vec<Source>, bool, u64),
 }
 
 struct Remote {
@@ -329,10 +329,18 @@ impl Workers {
     }
 
     /// Syncs `body` where it is, or with another worker if that one will not. See [`Worker::store`].
-    pub(crate) async fn store(&self, body: &Body, until: LeaseTime) -> Result<(), Abstention> {
+    pub(crate) async fn store(
+        &self,
+        body: &Body,
+        lane: Lane,
+        until: LeaseTime,
+    ) -> Result<(), Abstention> {
+        let held = Origin::Pulled(Vec::new(), lane);
         let (at, content) = match body {
-            Body::Here(content) => (self.built_in_handle(), content.clone()),
-            Body::At(at, blob) => match self.store_at(at, *blob, Origin::NONE, until).await {
+            Body::Here(content) => {
+                (self.built_in_handle(), content.clone().urgent_if(lane == Lane::Tight))
+            }
+            Body::At(at, blob) => match self.store_at(at, *blob, held, until).await {
                 Ok(()) => return Ok(()),
                 Err(failure) => {
                     let content = self.content(body).await.ok_or(failure)?;

@@ -35,6 +35,10 @@ impl Transport for BuiltInTransport {
         self.0.transport().inspect(|transport| transport.set_peers(peers));
     }
 
+    fn keep_warm(&self) {
+        self.0.transport().inspect(|transport| transport.keep_warm());
+    }
+
     fn unsent_limit(&self) -> u32 {
         self.0.unsent_limit().unwrap_or(u32::MAX)
     }
