@@ -17,10 +17,10 @@ Its blocks now take 9.6 to 9.8 s in calm, against 9.9 s. `giant` is late in the 
 | Busy workers: each byte takes longer, in line with all bytes a second for each worker | `doubling_mbit`, 1,600 | the last row's offer in calm |
 | A prover's first inputs wait likewise, by their size | `per_fetched_megabyte`, 35 ms | the slowest row in calm |
 
-Tight witnesses go in groups of 16 MB. A group has a draw for each worker of a member and waits for the slowest, and then for a majority of members. Nothing in the model knows of an outage:
+Tight witnesses went in groups of 16 MB then, and go in groups of 6 MB now. A group has a draw for each worker of a member and waits for the slowest, and then for a majority of members. Nothing in the model knows of an outage:
 with two sites lost, 54 connections carry what 180 did, 9 workers what 15 did, and every member is needed. More proofs make deliveries slower, which makes spans smaller, which makes more proofs.
 
-Each push says whether its batch is tight, and `Push::lane` gives its lane. Today tight bytes share that of all proofs, as in the coordinator. A lane of their own would spare them the second row of the table, and not the others.
+Each push says whether its batch is tight, and `Push::lane` gives its lane. When this was fitted, tight bytes shared that of all proofs. [The lane of their own](tight-bytes-first.md) that they have now spares them the second row of the table, and not the others.
 Tried so on seeds 45 and 1, blocks took 12.4 and 11.8 s in the outage, and 9.6 and 9.5 s in calm. So by this model a lane alone is not enough.
 
 ## The fit

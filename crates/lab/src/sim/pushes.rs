@@ -46,10 +46,9 @@ impl Push {
         Self { is_tight, blobs: 1, bytes, behind: 0 }
     }
 
-    /// As in the coordinator's `grouping.rs`, where tight bytes have no lane of their own.
+    /// As in the worker's `Cargo::lane`.
     fn lane(self) -> Lane {
-        const TIGHT: Lane = Lane::Proofs;
-        if self.is_tight { TIGHT } else { Lane::Proofs }
+        if self.is_tight { Lane::Tight } else { Lane::Proofs }
     }
 
     /// Short blobs travel in the coordinators' own parcels.
