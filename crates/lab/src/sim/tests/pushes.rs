@@ -42,8 +42,9 @@ fn a_block_waits_for_its_own_witnesses_on_fewer_connections_for_longer() {
     assert!(few > many + 1.0, "{few} s, {many} s");
 }
 
+/// They keep the workers busy, but are never ahead of it on a connection.
 #[test]
-fn loose_proofs_hold_a_block_up_and_more_so_once_two_sites_are_lost() {
+fn loose_proofs_hold_a_block_up_and_only_a_little_more_once_two_sites_are_lost() {
     let alone = cost(|_| {});
     let beside = cost(|it| it.rollups[1].count = 150);
     let in_an_outage = cost(|it| {
@@ -53,7 +54,7 @@ fn loose_proofs_hold_a_block_up_and_more_so_once_two_sites_are_lost() {
                 .faults;
     });
     assert!(
-        beside > alone + 0.1 && in_an_outage > beside + 0.5,
+        beside > alone + 0.1 && (beside + 0.1..beside + 0.5).contains(&in_an_outage),
         "{alone}, {beside}, {in_an_outage}"
     );
 }
@@ -104,7 +105,7 @@ fn the_target_s_blocks_are_in_time_in_calm() {
     assert_eq!(late_blocks(&report), 0, "blocks are late: {report}");
 }
 
-// Known issue: tight bytes share their connections with all proofs, which treble in an outage.
+// Known issue: a block's witnesses wait the longer the busier the workers are, and an outage leaves fewer.
 #[test]
 #[should_panic(expected = "blocks are late")]
 fn the_target_s_blocks_are_in_time_while_a_region_is_lost() {
