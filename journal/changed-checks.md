@@ -48,3 +48,4 @@ Each change to an existing test, judge or scenario since release 0.4.0 has a row
 | `3cd2e2b1`, `c1de5dc8` | The mutant `lacks-the-latest-sheet` | Tests that miss a market which only lacks the sheet. The mutant now also lets one serve whose sheet differs while its pending sheet is unsure, so it may be caught for that alone | The old line is gone. `3cd2e2b1` planted the old bug exactly, but its text occurs twice. At the new place, give `None` only for `ChainComparison::Ahead`, and else `judge(false).await` | weaker: put it back. `e9717e98` does as the reader advised, and has not been read itself |
 | `72de30ca` | `a_burst_on_thin_lines_causes_no_election…`, whose seed, load and limits are unchanged | Nothing new, but its pass is luck: one seed in four has an election, with or without doubts | The product's change stands on its own, but only deals the run anew and fixes no election. The known issues say so. A failing seed, marked as expected to fail, is still owed | as strict |
 | `87ed0dc1` | The simulated target is loaded for 280 s, all of its outage, and not for 200 s | The load is heavier, but the test of `giant` is expected to fail, so the change keeps it green | At 200 s it had stopped failing. At 280 s `coppice sim` has 56% of `giant` on time. The test itself was not run again | not read yet |
+| `d1914d04` | The simulator's `loose_proofs_hold_a_block_up…`: an outage adds 0.1 to 0.5 s, where it had to add over 0.5 s | A model in which an outage costs a block less than before. It now fails if that costs more | It asserted the wait on the connection that tight bytes shared with all proofs. With their own lane an outage adds 0.24 s | not yet read |
