@@ -50,3 +50,4 @@ Each change to an existing test, judge or scenario since release 0.4.0 has a row
 | `87ed0dc1` | The simulated target is loaded for 280 s, all of its outage, and not for 200 s | The load is heavier, but the test of `giant` is expected to fail, so the change keeps it green | At 200 s it had stopped failing. At 280 s `coppice sim` has 56% of `giant` on time. The test itself was not run again | not read yet |
 | `28c72c36` | `a_sole_member_needs_its_operator_after_a_reboot_and_for_a_copy_of_its_data` plays a reboot by replacing the anchor's file, and not by deleting the seal | Nothing. No assertion changed | A missing seal now means a copy. Both break the stamp, as a reboot does | not yet read |
 | `4c68ce58` | The watcher's table of words: members far ahead of a current Ethereum node, with nobody vouching, must raise `unseen`. Before, they had to raise nothing | An alarm where there was none. The old row's silence is still required of a node that may lag | That row was the bug | not yet read |
+| `d1914d04` | The simulator's `loose_proofs_hold_a_block_up…`: an outage adds 0.1 to 0.5 s, where it had to add over 0.5 s | A model in which an outage costs a block less than before. It now fails if that costs more | It asserted the wait on the connection that tight bytes shared with all proofs. With their own lane an outage adds 0.24 s | not yet read |

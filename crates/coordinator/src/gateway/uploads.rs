@@ -19,7 +19,7 @@ use super::Writes;
 use crate::machine::ThreadPool;
 use crate::replica::CheckState;
 use crate::storage::{Body, Content, WorkerHandle};
-use crate::vetting::{Case, Ruling, Turn, has_majority_copies};
+use crate::vetting::{Case, Ruling, Turn, cargo, has_majority_copies};
 
 /// How long a delivery waits for the offer that its notice foretold. That outlasts an election.
 const OFFER_PATIENCE: Duration = Duration::from_secs(2);
@@ -150,12 +150,15 @@ impl Writes {
         arrival: impl Future<Output = Result<Arrival, ApiError>>,
     ) -> Result<Receipt, ApiError> {
         self.until_offered(&request).await;
-        if let Some(receipt) = self.screen(&request).await? {
+        if let Some(receipt) = self.screen_unless_early(&request).await? {
             return Ok(receipt);
         }
         let call = Arc::new(());
-        let charge = |market: &Market| self.charge_account(&request, named, &call, market);
-        let held = self.replica.look(charge).await?;
+        let charge = |market: &Market| {
+            let held = self.charge_account(&request, named, &call, market);
+            held.map(|held| (held, cargo(&request, market)))
+        };
+        let (held, cargo) = self.replica.look(charge).await?;
         let arrival = arrival.await?;
         if let Request::Submit(signed) = &request
             && !self.room.tries.take(signed.request.batch)
@@ -171,7 +174,7 @@ impl Writes {
                 body
             }
         };
-        let mut case = Arc::new(Case { sealed, request, body });
+        let mut case = Arc::new(Case { sealed, request, body, cargo });
         let place = match self.room.uploads.enter(case.clone()) {
             Ok(place) => place,
             Err(reason) => return Err(self.queues.turn_away(case, reason).await),
@@ -183,11 +186,32 @@ impl Writes {
         let is_copy = self.queues.give_way_to_original(&case.request).await;
         let (turn, has_waited) = place.turn().await;
         if (is_copy || has_waited)
-            && let Some(receipt) = self.screen(&case.request).await?
+            && let Some(receipt) = self.screen_unless_early(&case.request).await?
+        {
+            return Ok(receipt);
+        }
+        if self.replica.is_early(&case.request).await
+            && let Some(receipt) = Box::pin(self.vet_early(&case, &turn)).await?
         {
             return Ok(receipt);
         }
         self.vet_until_answered(case, turn).await
+    }
+
+    /// An early batch may find no room for its votes, or overtake the one ahead on the way to the log. It then
+    /// goes round again in its turn, when the others have its bytes.
+    async fn vet_early(
+        &self,
+        case: &Arc<Case>,
+        turn: &Arc<Turn>,
+    ) -> Result<Option<Receipt>, ApiError> {
+        if let Ruling::Applied(Ok(receipt)) = self.queues.vet(case.clone(), 0, turn.clone()).await?
+        {
+            return Ok(Some(receipt));
+        }
+        tracing::debug!("an early batch waits for its turn");
+        self.replica.until_its_turn(&case.request).await;
+        self.screen(&case.request).await
     }
 
     /// Verdicts that the market will not count have gone stale, or come from a coordinator that is
