@@ -168,6 +168,7 @@ Many entries end with the exact rules and rare cases that the manual leaves out.
 - [The target on separate machines: the slowest worker sets the pace](the-target-on-separate-machines.md)
 - [Slow witnesses throttled offers, and broke spans up](slow-witnesses.md)
 - [A backlog broke spans up, and that kept the backlog](backlogs-keep-spans.md)
+- [A crowded fleet keeps its rows whole](rows.md)
 - [The figures of release 0.1.0, and what a hundred times the load would need](figures-of-0.1.md)
 - [The smaller figures of release 0.4.0](figures-of-0.4.md)
 - [Release 0.4.0, in turn with 0.3.0 and 0.1.0](releases-in-turn.md)

@@ -34,4 +34,6 @@ The cost is in the hard case, where only slots are short: `giant` had 13 late ba
 
 **Wrong guesses.** That the gaps were the whole cause: most of the small leases went to servers that had room. And that the room for blocks was, which changed nothing.
 
+**That price was not enough,** and [rows](rows.md) have replaced it.
+
 Test: `a_backlog_does_not_break_the_target_s_spans_up`.

@@ -11,7 +11,7 @@ No report told calm from outage, or said which stage is slow, and one machine ca
 - **Blocks are late because their witnesses and proofs wait between workers,** in calm too.
 - **`giant` is late because a full fleet gets smaller spans,** which cost more and so keep the fleet full. After one site was cut off for 45 s, the backlog grew with every prover present.
 
-Both are open. The simulator [now shows them](waits-between-workers.md).
+The simulator [now shows both](waits-between-workers.md). [Rows](rows.md) cure the second there.
 
 ## Method
 

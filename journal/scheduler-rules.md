@@ -186,7 +186,14 @@ Neither waits unless servers have half the fleet's slots, have taken the batch's
 or a sixteenth of their slots if that is less. One crown then merges it. While batches queue, servers take what is left of that subtree last. Nothing is dealt in a tight batch, or while offers are scarce.
 
 **Gaps.** A server has a *gap* if fewer than 4 of its slots are free, and fewer than are busy. While batches queue, one with 8 jobs waiting at one level takes no gap, so gaps close up again.
-That holds where the fleet frees a server's worth of slots within the overhead, and not for a tight batch or a narrow reach. [In a backlog](backlogs-keep-spans.md), proofs are also priced as scarce.
+That holds where the fleet frees a server's worth of slots within the overhead, and not for a tight batch or a narrow reach.
+
+**[Rows](rows.md).** A fleet is *large* if it can prove 128 of the batch's leaves within the overhead. It is then *crowded* while batches queue, or while over two thirds of it are busy and several rollups are active.
+A smaller one is crowded while batches queue, and the rollup's waiting jobs, times the rollups that wait, are more than its slots. None of this is for a tight batch, a narrow reach, or jobs that cannot count on spans.
+
+- Among the shapes of at most four waves and a quarter of the window, the tallest wins, whatever its price. It gets the fewest slots if over half of the fleet is busy, unless it is a copy. It leaves the room that as many single jobs would.
+- With 4 jobs waiting at one level, none goes to a machine without spans, and with 8 none takes a gap. That holds for copies too, but only where gaps are waited out, and not once a prover has objected to the rollup.
+- A subtree is dealt to machines that are up to 1.5 times slower than the server. The rest of it goes next, to any small machine of up to twice the usual pace.
 
 **Failure.** A span that lapses, stalls or is forged is replaced by spans. Its jobs go alone once two leases have failed (four in a tight batch, and unless they are nearly all overhead), one has expired, or a prover has objected or given the span back. Before a fleet's first proof, jobs of over 30 s go alone or as a whole tree, and a span of over 30 s is overdue when a single job would be. A span's miss counts as two in a row.
 Trials take single merges. For them every fourth batch keeps its root out of its span, and every sixteenth tight batch gives up its crown, if a machine is owed one.

@@ -89,5 +89,5 @@ No figures that were tried gave both the blocks' 15.4 s and a late `giant`. Thos
 
 ## Tests
 
-`sim/tests/pushes.rs` has three tests that are expected to fail until the product is mended: the blocks in calm, the blocks in the outage, and `giant` in the outage. Four more show what waits, and that the waits follow the load.
+`sim/tests/pushes.rs` got three tests that were expected to fail until the product was mended: the blocks in calm, the blocks in the outage, and `giant` in the outage. Four more show what waits, and that the waits follow the load.
 The two older tests of the target keep their limits, and run without `[pushes]`, as they always did. Without that table, eight scenarios, each cut to two minutes or less, gave the very reports of release 0.4.0.

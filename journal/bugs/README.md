@@ -223,6 +223,7 @@ The outside cases that they name were scripts for real processes. Commit `388aef
 
 ## Crashes, hangs, and resources that anybody could use up
 
+- [Widening a job that had left its queue would stop every coordinator](widening-underflows.md)
 - [Stray errors kept deposits from being credited](stray-errors-stop-deposits.md)
 - [With every history store out, a number that is used again needs its epoch](store-outage-stops-a-replacement.md)
 - [A command whose sends are all refused as underpriced waits for ever](underpriced-for-ever.md)
@@ -493,6 +494,7 @@ The outside cases that they name were scripts for real processes. Commit `388aef
 
 ## Late batches
 
+- [A backlog broke rows up, and that kept the backlog](backlog-breaks-rows.md)
 - [On a slow log, one clock that was ahead nearly stopped the lease clock](wrong-clock-stops-the-lease-clock.md)
 - [A fleet that is full of two proof systems' work keeps the least price](two-systems-hide-the-load.md)
 - [One rollup's proved backlog held up every other rollup's finality](backlog-holds-up-custody.md)

@@ -46,7 +46,7 @@ These have no test:
 ## Late batches, and fairness
 
 - Some feasible [random scenarios](shares-of-unwilling-machines.md) have late batches: the survey's seed 500121 with `--conditions=refusals`. So does the scenario of 570192 with `--servers` under other luck, when several of its seven servers are away at once.
-- `half-the-cost.toml` [misses its target](../late-at-full-size.md), on separate machines and in the simulator. Blocks wait for their bytes between workers, and a backlog breaks spans up. Three tests in `crates/lab/src/sim/tests/pushes.rs` are expected to fail.
+- `half-the-cost.toml` [misses its target](../late-at-full-size.md), on separate machines and in the simulator. Blocks wait for their bytes between workers. Two tests in `crates/lab/src/sim/tests/pushes.rs` are expected to fail.
 - A gang of servers that drops the notices of crowns, or forges on them, earns less, but can keep over half of its offers for minutes.
 - Once in about 5,000 runs of the market's fuzzer, two merges of absurd work waited beside an idle machine, under the policy `duplicate`. This is untraced, and has no test.
 - A fast server earns about 6% more by [posing as small machines](../../docs/economics.md#attacks-by-servers). On about half of other seeds than its own, `servers.toml` exceeds its limit of 6% extra work, by up to 0.4%. `posing_as_small_provers_does_not_pay` and `servers_meet_their_expectations_on_every_seed` are expected to fail.

@@ -27,6 +27,7 @@ pub(crate) struct Idle<'a> {
     /// Whether it includes these kinds of [`Opening`].
     pub has_gaps: bool,
     pub has_standby: bool,
+    pub has_singles: bool,
 }
 
 impl<'a> Idle<'a> {
@@ -37,12 +38,13 @@ impl<'a> Idle<'a> {
                     Opening::Open => true,
                     Opening::Gap => self.has_gaps,
                     Opening::Standby => self.has_standby,
+                    Opening::Single => self.has_singles,
                 }
         };
         self.index.0.iter().filter(move |it| counts(it.0)).map(|(_, group)| &**group)
     }
 
-    /// Those that are open to every job.
+    /// Those that are open to every job that goes alone.
     pub(crate) fn without_gaps_or_standby(self) -> Idle<'a> {
         Idle { has_gaps: false, has_standby: false, ..self }
     }
@@ -171,6 +173,13 @@ impl<'a> Idle<'a> {
 impl Fleet {
     /// The idle machines that have what a job `needs`.
     pub(crate) fn idle(&self, needs: Capabilities) -> Idle<'_> {
-        Idle { fleet: self, index: self.idle_index(), needs, has_gaps: true, has_standby: true }
+        Idle {
+            fleet: self,
+            index: self.idle_index(),
+            needs,
+            has_gaps: true,
+            has_standby: true,
+            has_singles: true,
+        }
     }
 }

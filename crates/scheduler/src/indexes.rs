@@ -25,6 +25,8 @@ pub(crate) enum Opening {
     Gap,
     /// See [`crate::standby`].
     Standby,
+    /// A machine that takes no spans. Each leaf that it takes breaks a row up.
+    Single,
 }
 
 /// The idle machines that have one set of capabilities, and one kind of opening.
@@ -54,7 +56,8 @@ impl Opening {
         let Slots { busy, free } = machine.slots;
         match machine.on_standby_since {
             Some(_) => Opening::Standby,
-            None if machine.size() > 0 && free < busy.min(LEAST_WIDTH) => Opening::Gap,
+            None if machine.size() == 0 => Opening::Single,
+            None if free < busy.min(LEAST_WIDTH) => Opening::Gap,
             None => Opening::Open,
         }
     }

@@ -6,6 +6,7 @@
 
 use coppice_proof::{Capabilities, JobId, RollupName};
 
+use crate::idle::Idle;
 use crate::placement::{self, Decision};
 use crate::pool::{Declined, Pool};
 use crate::race::Want;
@@ -14,9 +15,6 @@ use crate::{Offer, Purpose, Ratio};
 
 /// How many rollups one search asks, beyond the first `search_limit`. The next command goes on from there.
 const MAX_FURTHER_ROLLUPS: usize = 96;
-
-/// With fewer slots than this for each waiting job, the fleet has a backlog, and proofs are priced as scarce.
-const SLOTS_PER_WAITING_JOB: u64 = 4;
 
 impl Declined {
     /// What still stands once this rollup has queued a job.
@@ -70,12 +68,7 @@ impl Pool {
     ) -> Offer {
         let (batch, forecast) = (single.job.batch, self.forecast(single.job.batch.rollup));
         let terms = |(machine, shape)| self.terms(batch, shape, machine, single.purpose);
-        // Small leases cost slots and bytes, which lengthens a backlog, which leaves room only for small leases.
-        let is_backlogged = self.waiting_jobs * SLOTS_PER_WAITING_JOB > self.fleet.slots()
-            && placement::has_queue(forecast, &self.shares)
-            && !forecast.is_tight(&forecast.rollup.batches[&batch]);
-        let is_scarce = are_offers_scarce || is_backlogged;
-        placement::widen(forecast, &self.shares, &self.reserve, &single, is_scarce, |it| {
+        placement::widen(forecast, &self.shares, &self.reserve, &single, are_offers_scarce, |it| {
             allows(&terms(it))
         })
         .map_or(single, terms)
@@ -131,7 +124,9 @@ impl Pool {
 
     fn best_idle_score(&self) -> Ratio {
         let open = self.fleet.idle(Capabilities::NONE).without_gaps_or_standby();
-        let best = open.best(&self.params, |_| true);
+        // Rows may be waiting for a server, which an idle machine of one slot must not hide.
+        let has_singles = !self.fleet.sizes().is_some_and(|it| it.are_most_servers);
+        let best = Idle { has_singles, ..open }.best(&self.params, |_| true);
         best.map_or(Ratio::MAX, |(score, _)| score)
     }
 }

@@ -14,9 +14,12 @@
 //! | a job that has failed three times, or seems hard | that of any prover with few misses and time for it, by lot |
 //! | a thrifty batch's job | any that has time for it, by lot |
 //! | a merge with time to spare | one of about the usual pace, by lot |
+//! | a job of a row in a [crowded](rows) fleet | a server with room for the row, or a small machine if the row is being [dealt](dealing) |
 //! | a job's third offer, and later ones | the best of a few by lot, so that no owner holds every copy |
 
+mod dealing;
 mod price;
+mod rows;
 mod trials;
 mod widening;
 
@@ -26,7 +29,6 @@ use crate::batch::{Batch, Job, Need, Place};
 use crate::calendar::Calendar;
 use crate::forecast::Forecast;
 use crate::idle::Idle;
-use crate::indexes::LEAST_WIDTH;
 use crate::machine::Scored;
 use crate::reserve::Reserve;
 use crate::room::{Room, Taking, Vacancy};
@@ -54,6 +56,15 @@ pub(crate) fn decide(
     for id in forecast.rollup.waiting.iter().take(forecast.params.search_limit) {
         let batch = &*forecast.rollup.batches[id];
         let head = *batch.queue.first().expect("a waiting batch has a job in its queue");
+        let candidate =
+            |place| Candidate::new(forecast, shares, reserve, (*id, batch), place, &untouched);
+        let is_dealt_whole = batch.dealt.is_some() && rows::is_crowded(forecast, shares, batch);
+        if is_dealt_whole
+            && let Some(leaf) = batch.next_dealt()
+            && let Some(machine) = candidate(leaf).small_taker()
+        {
+            return Some(Decision::Offer(id.job(leaf.position), machine, Purpose::Prove));
+        }
         let idle = idle_for(forecast, shares, (*id, batch), head);
         if idle.is_empty()
             || !forecast.may_all_take(*id, batch)
@@ -61,12 +72,10 @@ pub(crate) fn decide(
         {
             continue;
         }
-        let decide = |place, rank| {
-            Candidate::new(forecast, shares, reserve, (*id, batch), place, &untouched)
-                .decide(calendar, rank)
-        };
+        let decide = |place, rank| candidate(place).decide(calendar, rank);
         let first = batch.next_place(|| {
-            !has_queue(forecast, shares) || widening::has_small_taker(forecast, idle)
+            !is_dealt_whole
+                && (!rows::has_queue(forecast, shares) || dealing::has_small_taker(forecast, idle))
         });
         let decision =
             decide(first, ahead + u64::from(batch.queued[usize::from(first.position.level)]));
@@ -84,20 +93,12 @@ pub(crate) fn decide(
     None
 }
 
-/// Whether batches wait behind each other. Otherwise spans find room again by themselves, and no slot should idle for that.
-pub(crate) fn has_queue(forecast: Forecast<'_>, shares: &Shares) -> bool {
-    shares.waiting_rollups() > 1 || forecast.rollup.waiting.len() > 1
-}
-
 /// The idle machines that are open to the job at this `place`.
-///
-/// Where jobs queue, each gap that they take at once comes free as a gap again, and in the end no span fits anywhere.
-/// So a job with many neighbours waits for room for a span, if the fleet is so large that it comes soon.
 fn idle_for<'a>(
     forecast: Forecast<'a>,
     shares: &Shares,
     (id, batch): (BatchId, &Batch),
-    Place { position, need, .. }: Place,
+    place: Place,
 ) -> Idle<'a> {
     let all = forecast.fleet.idle(batch.needs());
     let Some(tiers) = forecast.tiers(batch) else { return all };
@@ -105,14 +106,7 @@ fn idle_for<'a>(
         return all;
     }
     let all = Idle { has_standby: shares.patience(id.rollup) == 0, ..all };
-    let [busy, _] = forecast.fleet.capacity(forecast.params);
-    let until_room = forecast.work(batch, position).scaled(1 << (tiers.levels - 1), 1) / busy;
-    let waits = tiers.is_usual
-        && need == Need::Machine
-        && u32::from(batch.queued[usize::from(position.level)]) >= 2 * LEAST_WIDTH
-        && until_room <= forecast.least_overhead()
-        && has_queue(forecast, shares);
-    Idle { has_gaps: !waits, ..all }
+    rows::fit_for(forecast, shares, (batch, tiers), place, all)
 }
 
 /// An idle machine that may work on the batch, among the best few and a few drawn by lot. Without one

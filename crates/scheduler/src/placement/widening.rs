@@ -2,27 +2,23 @@
 //!
 //! The best machines are nearly always full, so it seeks the best one for each number of free slots. Of the
 //! shapes that fit those, the [cheapest](super::price) wins that is safe to lose and leaves other rollups their room.
-//!
-//! That alone would starve small machines. So a row is *dealt* to them once enough of them are idle that
-//! rank before the server which would get it. They are then as busy as they would be without spans.
+//! In a crowded fleet [rows](super::rows) rank before prices. Small machines get their part by [dealing](super::dealing).
+
+use std::cmp::Reverse;
 
 use coppice_proof::{JobSpan, LeaseTime, Span};
 
-use super::Candidate;
+use super::dealing::SLOWER_FOR_WIDTH;
 use super::price::{Prices, Uses};
+use super::{Candidate, rows};
 use crate::batch::{Batch, Job, Need};
 use crate::forecast::{Forecast, LEAF};
-use crate::idle::Idle;
 use crate::machine::Scored;
 use crate::reserve::Reserve;
 use crate::shape::{Shape, lead};
 use crate::shares::Shares;
 use crate::{MachineId, Offer, Purpose, Ratio, race};
 
-/// For its free slots a machine may be so much slower than the one that the job would get alone.
-const SLOWER_FOR_WIDTH: Ratio = Ratio::of(3, 2);
-/// A row is dealt at the latest when one in so many of the small machines' slots waits for it.
-const SLOTS_PER_WAITING: u64 = 16;
 /// A job goes alone once so many of its leases have gone wrong, since the fault may be its own.
 const FAILURES_TO_GO_ALONE: usize = 2;
 /// A span that slows its batch down leaves time to be lost so often.
@@ -60,6 +56,14 @@ pub(crate) fn widen(
     };
     let place = batch.place(at, need);
     let job = Candidate::new(forecast, shares, reserve, (id, batch), place, &untouched);
+    let is_crowded = rows::is_crowded(forecast, shares, batch);
+    if is_crowded
+        && job.job.offers == 0
+        && job.is_being_dealt()
+        && forecast.fleet.is_small(single.machine)
+    {
+        return None;
+    }
     // A fleet's first long jobs measure its machines, which a part of a tree would put off.
     let is_first = forecast.fleet.first_pace.get().is_none()
         && forecast.work(batch, at) * forecast.fleet.reference_pace() > forecast.params.long_wait;
@@ -73,26 +77,16 @@ pub(crate) fn widen(
     let chosen = (forecast.fleet.score(single.machine, forecast.params), single.machine);
     let row = spans.last().map_or(1, |it| it.row(batch.tree()).count());
     let prices = job.prices(row, are_offers_scarce);
-    let widening = Widening { job: &job, reserve, prices, spans: &spans, allows: &allows };
+    let widening =
+        Widening { job: &job, reserve, prices, is_crowded, spans: &spans, allows: &allows };
     if let Some(noticed) = widening.noticed(chosen) {
         return Some(noticed);
     }
     let tallest = *spans.last().filter(|it| !it.is_single() || job.is_being_dealt())?;
     let best = widening.cheapest([chosen].into_iter().chain(job.servers(chosen)))?;
     // Dealing takes an offer for each leaf.
-    let dealt = job.dealt_to(best.0, tallest).filter(|_| !are_offers_scarce);
+    let dealt = job.dealt_to(best.0, tallest, is_crowded).filter(|_| !are_offers_scarce);
     dealt.and_then(|it| widening.cheapest([it].into_iter())).or(Some(best))
-}
-
-/// Whether a small machine is `idle` that would get a leaf of a row which is being dealt.
-pub(super) fn has_small_taker(
-    Forecast { params, fleet, .. }: Forecast<'_>,
-    idle: Idle<'_>,
-) -> bool {
-    let small = fleet.sizes().and_then(|it| idle.smaller_than(it.usual, params).next());
-    small
-        .zip(idle.best(params, |_| true))
-        .is_some_and(|(it, best)| it.0 <= best.0 * SLOWER_FOR_WIDTH)
 }
 
 /// A hurried batch that will probably have a stall finds it sooner in a single job. With long merges, spans do not make up for that.
@@ -105,6 +99,7 @@ struct Widening<'a> {
     job: &'a Candidate<'a>,
     reserve: &'a Reserve,
     prices: Prices,
+    is_crowded: bool,
     /// Those around the job whose rows are waiting, from the job alone upwards.
     spans: &'a [JobSpan],
     allows: &'a dyn Fn(Choice) -> bool,
@@ -130,10 +125,15 @@ impl Widening<'_> {
                 let known = shapes.iter().find(|it| (it.span, it.slots) == (span, slots)).copied();
                 let shape = known.unwrap_or_else(|| forecast.shape(batch, span, slots));
                 shapes.extend(known.is_none().then_some(shape));
-                choices.push((prices.of(self.job.uses(scored.0, shape)), scored, shape));
+                let rank = self.is_crowded.then(|| self.job.rank_as_row(shape)).flatten();
+                choices.push((
+                    (Reverse(rank), prices.of(self.job.uses(scored.0, shape))),
+                    scored,
+                    shape,
+                ));
             }
         }
-        choices.sort_by_key(|&(price, (score, _), _)| (price, score));
+        choices.sort_by_key(|&(cost, (score, _), _)| (cost, score));
         // What the market refuses for its bond or its rivals, it refuses on any number of slots.
         let mut refused = Vec::new();
         choices.into_iter().find_map(|(_, scored @ (_, machine), shape)| {
@@ -162,8 +162,11 @@ impl Widening<'_> {
         })
     }
 
+    /// A row leaves the room that as many single jobs would. More would forbid just the shapes that save slots.
     fn leaves_room(&self, scored: Scored, shape: Shape) -> bool {
-        self.job.with_shape(self.reserve, shape).leaves_room(scored)
+        let is_row = self.is_crowded && self.job.rank_as_row(shape).is_some();
+        let work = if is_row { self.job.work } else { shape.work };
+        self.job.with_shape(self.reserve, Shape { work, ..shape }).leaves_room(scored)
     }
 }
 
@@ -186,35 +189,6 @@ impl Candidate<'_> {
         best.chain(self.by_lot(draws).filter(is_fit))
     }
 
-    fn is_being_dealt(&self) -> bool {
-        self.id.position.is_leaf()
-            && self.batch.dealt.is_some_and(|it| it.contains(self.id.position))
-    }
-
-    /// The small machine that gets a leaf of this `row` in place of the `server`.
-    fn dealt_to(&self, server: MachineId, row: JobSpan) -> Option<Scored> {
-        let forecast @ Forecast { params, fleet, .. } = self.forecast;
-        let is_first = self.id.position.is_leaf() && self.job.offers == 0;
-        (is_first && !fleet.is_small(server) && !forecast.is_tight(self.batch)).then_some(())?;
-        // In a new fleet nothing ranks the machines, and the largest are measured first.
-        fleet.first_pace.get()?;
-        let (sizes, score) = (fleet.sizes()?, fleet.score(server, params));
-        // What is left of a row would fit the best server, so the small machines get a margin there.
-        let (enough, score) = match self.is_being_dealt() {
-            true => (1, score * SLOWER_FOR_WIDTH),
-            false => ((sizes.small_slots / SLOTS_PER_WAITING).clamp(1, 1 << row.height), score),
-        };
-        let better = self.idle.smaller_than(sizes.usual, params).take_while(|it| it.0 <= score);
-        let better = better.take(params.search_limit.max(enough as usize));
-        let mut waiting = better.filter(|it| self.is_fresh(it.1)).peekable();
-        let (best, mut slots) = (*waiting.peek()?, 0);
-        let is_enough = waiting.any(|(_, machine)| {
-            slots += u64::from(fleet.get(machine).slots.free);
-            slots >= enough
-        });
-        is_enough.then_some(best)
-    }
-
     /// For a job whose longest `row` has so many jobs.
     fn prices(&self, row: usize, are_offers_scarce: bool) -> Prices {
         let (forecast @ Forecast { params, fleet, .. }, batch) = (self.forecast, self.batch);
@@ -224,7 +198,9 @@ impl Candidate<'_> {
         let spare = batch.window * params.lend_until.times((!forecast.rollup.terms.hurry).into());
         let [busy, free] = fleet.capacity(params);
         // The batch's other jobs want slots too, and would have slower ones.
-        let wanted = Ratio::of((batch.queue.len() - row) as u64, 1) / forecast.usual_pace();
+        // The job itself may have left the queue since it was proposed.
+        let others = batch.queue.len().saturating_sub(row);
+        let wanted = Ratio::of(others as u64, 1) / forecast.usual_pace();
         let [busy, free] = [busy + wanted, free - wanted];
         Prices {
             patience: forecast.path_from(batch, 0).max(age).max(spare).max(least),

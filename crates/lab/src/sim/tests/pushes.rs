@@ -112,9 +112,7 @@ fn the_target_s_blocks_are_in_time_while_a_region_is_lost() {
     assert!(late_blocks(&OUTAGE) <= 1, "blocks are late: {}", *OUTAGE);
 }
 
-// Known issue: a backlog breaks spans up, and that keeps the backlog.
 #[test]
-#[should_panic(expected = "the backlog grows")]
 fn the_target_s_largest_rollup_is_in_time_while_a_region_is_lost() {
     assert!(OUTAGE.rollups["giant"].on_time >= 0.99, "the backlog grows: {}", *OUTAGE);
 }

@@ -91,7 +91,7 @@ fn batches_are_final_close_to_their_quoted_time() {
     });
 }
 
-/// Lines are too thin for the largest rollup, and a third of the provers go. Without the price of a backlog, a batch stores 65 proofs.
+/// Lines are too thin for the largest rollup, and a third of the provers go. If rows may break, a batch stores 65 proofs.
 #[test]
 fn a_backlog_does_not_break_the_target_s_spans_up() {
     let mut scenario = Scenario { duration: Duration::from_secs(150), ..target_without_waits() };
