@@ -180,6 +180,7 @@ Many entries end with the exact rules and rare cases that the manual leaves out.
 
 - [Why the target is late on separate machines](late-at-full-size.md)
 - [The simulator's waits between workers](waits-between-workers.md)
+- [Blocks that stay whole, and start early](early-blocks.md)
 - [The baseline](baseline.md) · `3d69505`
 - [Overload must cost time, and not the leader](overload.md) · `f854b92`
 - [Throughput on one machine: 7,500 jobs a second, and what is in the way](throughput.md)

@@ -108,8 +108,9 @@ batch would use it. A rollup that cannot wait itself leaves others no more than 
 if its jobs are four times what they can outwait. Headroom is rounded to the nearest slot, but never to none.
 `coppice prover status` shows a machine that is idle for room, or for the reserve below, as `kept_free`.
 
-A tight batch needs whole servers, so some are on *standby*: a slot for each leaf of each such rollup's latest batch, or two if its window has no room for a stall. The limits are those of headroom.
-Other rollups get them only if their `need(75%)` is unmet within their share. Servers of up to 1.1 times the usual pace take turns of 30 s.
+A tight batch needs whole servers, so some are on *standby*: 2.4 slots for each leaf of each such rollup's latest batch, besides those that earlier leases still hold there, and at most a sixth of the fleet.
+Other batches get them only if their rollup is narrow. Servers of up to 1.1 times the usual pace take turns of 30 s, and one relieves another only once it is wholly idle.
+Headroom and standby last for 30 times the rollup's proved work over its need. A new batch takes over what is left, for at most its window, and for less if it needs more.
 
 A rollup's *reach* is the machines that are [willing](../docs/scheduler.md#who-may-take-a-job) to take its jobs, less those whose objection was overruled lately. If that is less than the fleet, the rollup goes by the pace of its reach,
 lends only while its share of that reach is enough, and has its room there too. The 16 such rollups that use most have room of their own.

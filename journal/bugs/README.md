@@ -493,6 +493,8 @@ The outside cases that they name were scripts for real processes. Commit `388aef
 
 ## Late batches
 
+- [A batch that was abandoned at once kept an eighth of the fleet idle](unproved-batch-kept-servers-idle.md)
+- [Beside a backlog, a block fell into dozens of leases](blocks-fell-apart-in-a-backlog.md)
 - [On a slow log, one clock that was ahead nearly stopped the lease clock](wrong-clock-stops-the-lease-clock.md)
 - [A fleet that is full of two proof systems' work keeps the least price](two-systems-hide-the-load.md)
 - [One rollup's proved backlog held up every other rollup's finality](backlog-holds-up-custody.md)

@@ -72,7 +72,7 @@ fn quantile(values: impl Iterator<Item = f64>, share: f64) -> f64 {
 }
 
 impl Batch {
-    fn stages(&self) -> [(&'static str, f64); 6] {
+    fn stages(&self) -> [(&'static str, f64); 7] {
         let firsts = self.leases.iter().filter(|(id, it)| it.is_row && id.attempt == 0);
         let offered = |share| quantile(firsts.clone().map(|it| it.1.offered), share) - self.sealed;
         let won = self.leases.values().filter(|it| it.won.is_some());
@@ -85,6 +85,7 @@ impl Batch {
             ("last row offered", offered(1.0)),
             ("rows proved", last(&mut won.clone().filter(|it| it.is_row))),
             ("root proved", last(&mut won.clone())),
+            ("leases won", won.clone().count() as f64),
             ("one delivery", quantile(won.filter_map(|it| Some(it.won? - it.proved)), 0.5)),
         ]
     }
@@ -111,7 +112,7 @@ fn print(scenario: &Scenario, batches: &Batches, stretch: &Range<f64>) {
         for (index, (stage, _)) in stages.first().into_iter().flatten().enumerate() {
             let [half, most] =
                 [0.5, 0.9].map(|it| quantile(stages.iter().map(|of| of[index].1), it));
-            println!("    {stage}: {half:.1}, {most:.1} s");
+            println!("    {stage}: {half:.1}, {most:.1}");
         }
     }
 }

@@ -148,8 +148,8 @@ impl Pool {
             let charged = if seat == 0 { first.charged } else { Span::ZERO };
             self.seat(id.job(at), Attempt { serial: self.offers, part, charged, ..first });
         }
-        if is_first {
-            self.give_notice(offer);
+        if is_first && purpose == Purpose::Prove {
+            self.give_notice(top, machine);
         }
         row.for_each(|at| _ = self.review(id.job(at)));
         self.regroup(top);
@@ -341,9 +341,7 @@ impl Pool {
             self.learner(batch).on_refuted(&lesson, &denials);
             self.cover(batch, first.span);
         }
-        if !is_win || lesson.is_held_back {
-            self.void_notice(id);
-        }
+        self.settle_notice(id, attempt.machine, is_win && !lesson.is_held_back);
         let forecast = self.forecast(batch.rollup);
         let state = &forecast.rollup.batches[&batch];
         if is_win && id.job.position.level == state.depth() {
@@ -373,6 +371,11 @@ impl Pool {
 
     /// Every job of the span has its proof. The caller reviews those of the row.
     fn cover(&mut self, id: BatchId, span: JobSpan) {
+        let work_left = |it: &Pool| {
+            let forecast = it.forecast(id.rollup);
+            forecast.work_left(&forecast.rollup.batches[&id])
+        };
+        let before = work_left(self);
         for at in span.jobs(self.batch_mut(id).tree()) {
             let batch = self.batch_mut(id);
             match batch.needs_proof(at) {
@@ -381,6 +384,8 @@ impl Pool {
                 false => {}
             }
         }
+        let (work, Pool { shares, now, params, .. }) = (before - work_left(self), self);
+        shares.update(id.rollup, |it| it.burst.earn(work, now.lease, params));
     }
 }
 

@@ -2,8 +2,8 @@
 //!
 //! In a tight batch, the machine that gets the first offer of a merge's left child has the merge's
 //! *notice*. The merge runs in the slot that the child leaves, so a notice reserves nothing, and a
-//! machine has at most one for each job that it is given. A notice is void unless that offer wins the
-//! child, with a proof that was not held back. So only a machine that has just done well gets a merge this way.
+//! machine has at most one for each job that it is given. It goes to a rival that wins the child, and is
+//! void if the winner held its proof back. So only a machine that has just done well gets a merge this way.
 //!
 //! The merge waits for its turn like any job, and goes elsewhere if the slot has been taken by then.
 
@@ -113,22 +113,21 @@ impl Pool {
         Some(self.terms(merge.batch, shape, machine, Purpose::Prove))
     }
 
-    /// Gives the machine of a job's first `offer` the notice of the merge above, if it deserves that.
-    pub(crate) fn give_notice(&mut self, offer: &Offer) {
-        if let Some(merge) = self.merge_to_notice(offer) {
-            let batch = offer.job.batch;
-            self.rollup_mut(batch.rollup).batch_mut(batch).notices.insert(merge, offer.machine);
+    /// Gives the `machine` the notice of the merge above its `job`, if it deserves that.
+    pub(crate) fn give_notice(&mut self, job: JobId, machine: MachineId) {
+        if let Some(merge) = self.merge_to_notice(job, machine) {
+            self.batch_mut(job.batch).notices.insert(merge, machine);
         }
     }
 
-    fn merge_to_notice(&self, &Offer { job, machine, purpose, .. }: &Offer) -> Option<Position> {
+    fn merge_to_notice(&self, job: JobId, machine: MachineId) -> Option<Position> {
         let forecast = self.forecast(job.batch.rollup);
         let batch = &*forecast.rollup.batches[&job.batch];
         let is_able = || self.fleet.get(machine).capabilities.contains(Capabilities::NOTICES);
-        if !forecast.is_tight(batch) || purpose != Purpose::Prove || !is_able() {
+        if !forecast.is_tight(batch) || !is_able() {
             return None;
         }
-        let merge = batch.merge_led_by(job.position)?;
+        let merge = batch.merge_led_by(job.position).filter(|&it| batch.is_untaken(it))?;
         // A notice saves about the overhead, which a slow machine would lose again.
         let work = forecast.work(batch, merge);
         let is_quick = work * self.fleet.score(machine, &self.params)
@@ -144,13 +143,19 @@ impl Pool {
         (is_quick && !is_for_a_trial()).then_some(merge)
     }
 
-    /// Voids the notice that came with a lease, which has not won, or has won far too late.
-    pub(crate) fn void_notice(&mut self, LeaseId { job, attempt }: LeaseId) {
-        let batch = self.rollup_mut(job.batch.rollup).batch_mut(job.batch);
-        if attempt == 0
-            && !batch.notices.is_empty()
-            && let Some(merge) = batch.merge_led_by(job.position)
-        {
+    /// A lease of this `machine` has ended. If it `did_well` it has the notice above its job, and otherwise not.
+    pub(crate) fn settle_notice(&mut self, id: LeaseId, machine: MachineId, did_well: bool) {
+        let LeaseId { job, attempt } = id;
+        if did_well {
+            // A first offer has had its chance of the notice.
+            if attempt > 0 && self.fleet.contains(machine) {
+                self.give_notice(job, machine);
+            }
+            return;
+        }
+        let batch = self.batch_mut(job.batch);
+        let merge = batch.merge_led_by(job.position);
+        if let Some(merge) = merge.filter(|it| batch.notices.get(it) == Some(&machine)) {
             batch.notices.remove(&merge);
         }
     }

@@ -54,7 +54,7 @@ pub(crate) fn decide(
     for id in forecast.rollup.waiting.iter().take(forecast.params.search_limit) {
         let batch = &*forecast.rollup.batches[id];
         let head = *batch.queue.first().expect("a waiting batch has a job in its queue");
-        let idle = idle_for(forecast, shares, (*id, batch), head);
+        let idle = idle_for(forecast, shares, batch, head);
         if idle.is_empty()
             || !forecast.may_all_take(*id, batch)
                 && any_eligible(forecast, idle, *id, batch).is_none()
@@ -96,15 +96,15 @@ pub(crate) fn has_queue(forecast: Forecast<'_>, shares: &Shares) -> bool {
 fn idle_for<'a>(
     forecast: Forecast<'a>,
     shares: &Shares,
-    (id, batch): (BatchId, &Batch),
+    batch: &Batch,
     Place { position, need, .. }: Place,
 ) -> Idle<'a> {
     let all = forecast.fleet.idle(batch.needs());
-    let Some(tiers) = forecast.tiers(batch) else { return all };
     if forecast.is_tight(batch) || forecast.rollup.reach.is_some() {
         return all;
     }
-    let all = Idle { has_standby: shares.patience(id.rollup) == 0, ..all };
+    let all = Idle { has_standby: false, ..all };
+    let Some(tiers) = forecast.tiers(batch) else { return all };
     let [busy, _] = forecast.fleet.capacity(forecast.params);
     let until_room = forecast.work(batch, position).scaled(1 << (tiers.levels - 1), 1) / busy;
     let waits = tiers.is_usual
@@ -224,7 +224,7 @@ impl<'a> Candidate<'a> {
         let work = forecast.work(batch, position);
         let (room, whole_reserve) = kept(forecast, shares, reserve, id, job, work);
         let reserve = whole_reserve - reserve.held;
-        let idle = idle_for(forecast, shares, (id.batch, batch), place);
+        let idle = idle_for(forecast, shares, batch, place);
         Candidate {
             forecast,
             shares,

@@ -1,5 +1,6 @@
 //! Which spans a batch is leased in, and what becomes of those that fail.
 
+mod standby;
 mod world;
 
 use coppice_proof::{Capabilities, Position, Span};

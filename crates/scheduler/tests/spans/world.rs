@@ -84,6 +84,10 @@ impl World {
         self.machines[&id].0.busy + self.machines[&id].0.free
     }
 
+    pub(crate) fn free_slots(&self) -> u32 {
+        self.machines.values().map(|(slots, _)| slots.free).sum()
+    }
+
     fn take(&mut self, id: MachineId, slots: i32) {
         let (own, has) = self.machines.get_mut(&id).expect("it has joined");
         own.busy = own.busy.checked_add_signed(slots).expect("it held them");
