@@ -20,7 +20,7 @@ fn kept_free(world: &mut World) -> u32 {
         world.wait(Span::seconds(1));
         world.free_slots()
     });
-    samples.min().unwrap()
+    samples.min().expect("there are samples")
 }
 
 /// Submits a block whose witnesses have yet to come.
