@@ -65,7 +65,7 @@ pub(crate) fn decide(
         {
             return Some(Decision::Offer(id.job(leaf.position), machine, Purpose::Prove));
         }
-        let idle = idle_for(forecast, shares, (*id, batch), head);
+        let idle = idle_for(forecast, shares, batch, head);
         if idle.is_empty()
             || !forecast.may_all_take(*id, batch)
                 && any_eligible(forecast, idle, *id, batch).is_none()
@@ -97,15 +97,15 @@ pub(crate) fn decide(
 fn idle_for<'a>(
     forecast: Forecast<'a>,
     shares: &Shares,
-    (id, batch): (BatchId, &Batch),
+    batch: &Batch,
     place: Place,
 ) -> Idle<'a> {
     let all = forecast.fleet.idle(batch.needs());
-    let Some(tiers) = forecast.tiers(batch) else { return all };
     if forecast.is_tight(batch) || forecast.rollup.reach.is_some() {
         return all;
     }
-    let all = Idle { has_standby: shares.patience(id.rollup) == 0, ..all };
+    let all = Idle { has_standby: false, ..all };
+    let Some(tiers) = forecast.tiers(batch) else { return all };
     rows::fit_for(forecast, shares, (batch, tiers), place, all)
 }
 
@@ -218,7 +218,7 @@ impl<'a> Candidate<'a> {
         let work = forecast.work(batch, position);
         let (room, whole_reserve) = kept(forecast, shares, reserve, id, job, work);
         let reserve = whole_reserve - reserve.held;
-        let idle = idle_for(forecast, shares, (id.batch, batch), place);
+        let idle = idle_for(forecast, shares, batch, place);
         Candidate {
             forecast,
             shares,
