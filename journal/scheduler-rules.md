@@ -108,8 +108,8 @@ batch would use it. A rollup that cannot wait itself leaves others no more than 
 if its jobs are four times what they can outwait. Headroom is rounded to the nearest slot, but never to none.
 `coppice prover status` shows a machine that is idle for room, or for the reserve below, as `kept_free`.
 
-A tight batch needs whole servers, so some are on *standby*: 2.4 slots for each leaf of each such rollup's latest batch, besides those that earlier leases still hold there, and at most a sixth of the fleet.
-Other batches get them only if their rollup is narrow. Servers of up to 1.1 times the usual pace take turns of 30 s, and one relieves another only once it is wholly idle.
+A tight batch needs whole servers, so some are on *standby*: 2.4 slots for each leaf of each such rollup's latest batch, besides those that earlier leases still hold there, and at most an eighth of the fleet.
+Other batches get them only if their rollup is narrow. Servers of up to 1.25 times the usual pace take turns of 30 s, by lot where they are idle, and one relieves another only once it is wholly idle.
 Headroom and standby last for 30 times the rollup's proved work over its need. A new batch takes over what is left, for at most its window, and for less if it needs more.
 
 A rollup's *reach* is the machines that are [willing](../docs/scheduler.md#who-may-take-a-job) to take its jobs, less those whose objection was overruled lately. If that is less than the fleet, the rollup goes by the pace of its reach,

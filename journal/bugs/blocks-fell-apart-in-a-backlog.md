@@ -9,6 +9,6 @@ It kept no slots for copies unless a block's *single* jobs had no room for a sta
 
 **Fix.** [Sturdier standby](../early-blocks.md), and the notice goes to the winner.
 
-**Cost.** Up to a sixth of the fleet idles for tight batches, where it was an eighth, and a late rollup can no longer take it.
+**Cost.** More servers idle for tight batches, though still at most an eighth of the fleet, and a late rollup can no longer take them.
 
 **Tests.** In `scheduler/tests/spans/standby.rs`: `a_block_stays_whole_and_starts_at_once_beside_a_rollup_that_is_late` and `the_notice_of_a_crown_goes_to_the_copy_that_wins_its_first_row`.

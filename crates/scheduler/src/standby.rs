@@ -16,10 +16,10 @@ use crate::{MachineId, Ratio};
 const TURN: Span = Span::seconds(30);
 
 /// A server may be so much slower than the usual pace. If only the best took turns, it would pay to be slower.
-const SLOWEST: Ratio = Ratio::of(11, 10);
+const SLOWEST: Ratio = Ratio::of(5, 4);
 
-/// Deadlines are promised up to three quarters of the fleet. Standby may idle two thirds of the rest, in whole servers.
-const FLEET_FOR_EACH_SLOT: u64 = 6;
+/// Deadlines are promised up to three quarters of the fleet. Standby may idle half of the rest, in whole servers.
+const FLEET_FOR_EACH_SLOT: u64 = 8;
 
 /// So many hundredths of what is needed are kept, since servers differ in size, stall, and go away unnoticed.
 const PERCENT_KEPT: u64 = 120;
@@ -56,6 +56,13 @@ impl Pool {
     /// Works out how many slots are wanted, and fills up from the idle servers.
     pub(crate) fn refresh_standby(&mut self) {
         self.standby_wanted = self.slots_for_standby();
+        // A turn costs pay. If the best servers had most of the turns, it would pay them to miss jobs.
+        if self.fleet.standby().slots < self.standby_wanted || self.is_a_turn_over() {
+            let open = self.fleet.idle(Capabilities::NONE).without_gaps_or_standby();
+            let drawn = open.by_lot(&self.params).take(self.params.draws).map(|it| it.1);
+            let idle = Vec::from_iter(drawn.filter(|&id| self.fleet.get(id).slots.busy == 0));
+            idle.into_iter().for_each(|id| self.consider_for_standby(id));
+        }
         if self.fleet.standby().slots < self.standby_wanted {
             let widths = self
                 .fleet
@@ -69,12 +76,16 @@ impl Pool {
         self.end_turns();
     }
 
+    fn is_a_turn_over(&self) -> bool {
+        self.fleet.standby().servers.first().is_some_and(|it| it.0 + TURN <= self.now.lease)
+    }
+
     /// Starts the turn of a machine with free slots, if it is fit and wanted.
     pub(crate) fn consider_for_standby(&mut self, id: MachineId) {
+        let is_due = self.is_a_turn_over();
         let (now, Pool { fleet, params, standby_wanted, .. }) = (self.now.lease, &mut *self);
         let (machine, standby) = (fleet.get(id), fleet.standby());
         // In a full fleet no server is idle by chance, so one at a time is called early, to finish its leases.
-        let is_due = standby.servers.first().is_some_and(|it| it.0 + TURN <= now);
         let may_relieve = machine.slots.busy == 0
             || machine.slots.free >= machine.slots.busy && slots_of_busy_newcomer(fleet) == 0;
         let is_usual = fleet.sizes().is_some_and(|it| machine.size() >= it.usual);
