@@ -12,7 +12,7 @@ use crate::learn::{Learner, Lesson};
 use crate::limits::Limits;
 use crate::pool::Pool;
 use crate::shape::{Part, Shape, lead};
-use crate::{Ending, LeaseEvent, MachineId, Offer, Policy, Purpose, Ratio, race};
+use crate::{Ending, LeaseEvent, MachineId, Offer, Policy, Purpose, Ratio, placement, race};
 
 /// One job's attempt.
 #[derive(Clone, Copy)]
@@ -179,7 +179,7 @@ impl Pool {
         let lag = forecast.now.lease + way - (batch.origin + wait + path);
         let tiers = forecast
             .tiers(batch)
-            .filter(|_| self.fleet.is_small(machine) && !forecast.is_tight(batch));
+            .filter(|_| placement::is_dealt_to(forecast, &self.shares, batch, machine));
         let dealt = tiers.map(|it| Position { level: it.top(0), index: first.index >> it.top(0) });
 
         let is_lone = shape.span.is_single()

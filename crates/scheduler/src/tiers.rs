@@ -29,6 +29,8 @@ pub(crate) struct Sizes {
     pub usual: u8,
     /// The slots of the machines that are smaller than that.
     pub small_slots: u64,
+    /// The slots of the machines that are no servers.
+    pub single_slots: u64,
     pub are_most_servers: bool,
 }
 
@@ -39,7 +41,12 @@ impl Sizes {
         let (single, all) = (below(1), below(u8::MAX));
         let is_middle = |&(size, own): &_| size > 0 && 2 * (below(size) + own) > all + single;
         let usual = slots.clone().find(is_middle)?.0;
-        Some(Sizes { usual, small_slots: below(usual), are_most_servers: 2 * single <= all })
+        Some(Sizes {
+            usual,
+            small_slots: below(usual),
+            single_slots: single,
+            are_most_servers: 2 * single <= all,
+        })
     }
 }
 
@@ -90,9 +97,15 @@ mod tests {
     fn the_usual_server_is_found_by_slots_and_among_servers_alone() {
         assert_eq!(sizes(&[(0, 600)]), None);
         let mixed = sizes(&[(0, 480), (1, 40), (3, 2_400), (4, 1_920)]);
-        assert_eq!(mixed, Some(Sizes { usual: 3, small_slots: 520, are_most_servers: true }));
+        assert_eq!(
+            mixed,
+            Some(Sizes { usual: 3, small_slots: 520, single_slots: 480, are_most_servers: true })
+        );
         let few = sizes(&[(0, 600), (3, 8)]);
-        assert_eq!(few, Some(Sizes { usual: 3, small_slots: 600, are_most_servers: false }));
+        assert_eq!(
+            few,
+            Some(Sizes { usual: 3, small_slots: 600, single_slots: 600, are_most_servers: false })
+        );
     }
 
     #[test]

@@ -36,6 +36,7 @@ use crate::shape::Shape;
 use crate::shares::Shares;
 use crate::{MachineId, Purpose, Ratio, race};
 
+pub(crate) use dealing::is_dealt_to;
 pub(crate) use widening::widen;
 
 pub(crate) enum Decision {
@@ -94,12 +95,7 @@ pub(crate) fn decide(
 }
 
 /// The idle machines that are open to the job at this `place`.
-fn idle_for<'a>(
-    forecast: Forecast<'a>,
-    shares: &Shares,
-    batch: &Batch,
-    place: Place,
-) -> Idle<'a> {
+fn idle_for<'a>(forecast: Forecast<'a>, shares: &Shares, batch: &Batch, place: Place) -> Idle<'a> {
     let all = forecast.fleet.idle(batch.needs());
     if forecast.is_tight(batch) || forecast.rollup.reach.is_some() {
         return all;

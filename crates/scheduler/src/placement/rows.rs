@@ -5,7 +5,7 @@
 //! rows up keeps itself alive, and [prices](super::price), which weigh one lease at a time, do not see that.
 //!
 //! In a crowded fleet a row therefore waits for a server with room for it, and goes to that as the tallest span, on the
-//! fewest slots. Its batch must still be in time if it is lost.
+//! fewest slots.
 
 use std::cmp::Reverse;
 

@@ -60,7 +60,7 @@ pub(crate) fn widen(
     if is_crowded
         && job.job.offers == 0
         && job.is_being_dealt()
-        && forecast.fleet.is_small(single.machine)
+        && forecast.fleet.get(single.machine).size() == 0
     {
         return None;
     }
@@ -138,7 +138,7 @@ impl Widening<'_> {
         let mut refused = Vec::new();
         choices.into_iter().find_map(|(_, scored @ (_, machine), shape)| {
             let is_sound = !refused.contains(&(machine, shape.span))
-                && (shape.span.is_single() || self.job.can_lose(scored, shape))
+                && (shape.span.is_single() || self.is_safe(scored, shape))
                 && self.leaves_room(scored, shape);
             let is_allowed = is_sound && (self.allows)((machine, shape));
             refused.extend((is_sound && !is_allowed).then_some((machine, shape.span)));
@@ -162,10 +162,23 @@ impl Widening<'_> {
         })
     }
 
+    /// Short spans would shield one batch from a loss, and keep its rollup's later ones waiting. So before those, a row only has to be in time.
+    fn is_safe(&self, scored: Scored, shape: Shape) -> bool {
+        let job @ Candidate { forecast, batch, .. } = self.job;
+        let is_before_others = !job.is_race && forecast.rollup.waiting.len() > 1;
+        is_before_others
+            && self.is_row(shape)
+            && job.way_on(scored.0, shape) <= forecast.time_until(batch, forecast.params.finish_by)
+            || job.can_lose(scored, shape)
+    }
+
+    fn is_row(&self, shape: Shape) -> bool {
+        self.is_crowded && self.job.rank_as_row(shape).is_some()
+    }
+
     /// A row leaves the room that as many single jobs would. More would forbid just the shapes that save slots.
     fn leaves_room(&self, scored: Scored, shape: Shape) -> bool {
-        let is_row = self.is_crowded && self.job.rank_as_row(shape).is_some();
-        let work = if is_row { self.job.work } else { shape.work };
+        let work = if self.is_row(shape) { self.job.work } else { shape.work };
         self.job.with_shape(self.reserve, Shape { work, ..shape }).leaves_room(scored)
     }
 }

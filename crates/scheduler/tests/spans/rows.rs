@@ -37,3 +37,10 @@ fn a_job_that_has_left_its_queue_is_not_widened() {
     world.scheduler.offer_rejected(single.job);
     assert_eq!(world.scheduler.widen(single, false, |_| true), single);
 }
+
+#[test]
+fn in_a_backlog_servers_that_are_smaller_than_usual_get_whole_rows_too() {
+    let (_, offers) = in_a_backlog(&[(12, 16), (18, 8)]);
+    let whole = offers.iter().filter(|it| it.height >= 4).count();
+    assert!(whole >= offers.len() * 9 / 10, "{}", names(&offers));
+}
