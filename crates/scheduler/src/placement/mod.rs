@@ -36,6 +36,7 @@ use crate::shape::Shape;
 use crate::shares::Shares;
 use crate::{MachineId, Purpose, Ratio, race};
 
+pub(crate) use dealing::is_dealt_to;
 pub(crate) use widening::widen;
 
 pub(crate) enum Decision {
