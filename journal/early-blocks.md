@@ -51,7 +51,8 @@ The tests then passed again by chance, once [rows](rows.md) had changed the draw
 | **An eighth; by lot, up to 1.25** | 0.95; 0.67 | 0 |
 
 One seed's figures vary by a fifth, and the choice was made on these same seeds. The bound stays an eighth, which in the target's outage is about 418 slots, for the 384 that its blocks need.
-The price is slower servers on standby. Rows get the best of them, and copies the rest.
+The price is slower servers on standby. Rows get the best of them, and copies the rest. In one simulated outage with tall rows, the three streams' medians were 12.1 s, against 12.3 to 12.7 s with the limit of 1.1.
+**So the blocks are still late there,** while their bytes wait as they did.
 
 ## Leaves that start as their witnesses arrive
 
