@@ -234,6 +234,8 @@ impl LeaseStory {
             Some(_) => true,
             // A prover that has had no answer to its proof may yet claim.
             None if self.claim_sent.is_none() => self.valid_proof_sent.is_none(),
+            // One that has had no answer to its claim will repeat it, and a new story would take that for a new claim.
+            None if self.granted.is_none() => self.declined.is_some(),
             None => self.declined.is_some() || !self.rewards.is_empty() || !self.slashes.is_empty(),
         }
     }
