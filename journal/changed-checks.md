@@ -48,3 +48,4 @@ Each change to an existing test, judge or scenario since release 0.4.0 has a row
 | `3cd2e2b1`, `c1de5dc8` | The mutant `lacks-the-latest-sheet` | Tests that miss a market which only lacks the sheet. The mutant now also lets one serve whose sheet differs while its pending sheet is unsure, so it may be caught for that alone | The old line is gone. `3cd2e2b1` planted the old bug exactly, but its text occurs twice. At the new place, give `None` only for `ChainComparison::Ahead`, and else `judge(false).await` | weaker: put it back. `e9717e98` does as the reader advised, and has not been read itself |
 | `72de30ca` | `a_burst_on_thin_lines_causes_no_election…`, whose seed, load and limits are unchanged | Nothing new, but its pass is luck: one seed in four has an election, with or without doubts | The product's change stands on its own, but only deals the run anew and fixes no election. The known issues say so. A failing seed, marked as expected to fail, is still owed | as strict |
 | `87ed0dc1` | The simulated target is loaded for 280 s, all of its outage, and not for 200 s | The load is heavier, but the test of `giant` is expected to fail, so the change keeps it green | At 200 s it had stopped failing. At 280 s `coppice sim` has 56% of `giant` on time. The test itself was not run again | not read yet |
+| `b5fb1b15` | The judge keeps a job's story while a claim of it has had no answer, even once the ledger shows a slash or a reward | The repeat of a claim that was first sent before the job's proof, which it let through already unless 20 s had passed. No rule changed | In `a_backlog_does_not_break_the_target_s_spans_up` a lease was granted at 39 s, its prover was cut off before the answer, and a rival won at 55 s. At 141 s the repeated claim got the old lease, with its expiry at 73 s, and was called `never_redone` | not yet read |

@@ -39,8 +39,40 @@ Small provers were to keep 70% of their pay, and that wins over offers. With no 
 A queue comes and goes, and the rows that break meanwhile bring it back. So the rule has to hold while the fleet is merely busy.
 But one batch of `servers.toml` fills 40% of its fleet, so no threshold tells its bursts from a backlog. What does is the number of leases that end within one overhead: about 65 there, and 800 in the target. Only the second makes enough proofs to slow deliveries.
 
+## On seeds that it was not tuned on
+
+Seeds 101 to 104 showed three more faults, and had [standby for tight batches](../crates/scheduler/src/standby.rs) closed to others.
+
+| fault | rule | offers a second: before, after |
+|---|---|--:|
+| On seed 101 the usual server has 16 slots, so those of 8 were dealt single leaves | Only machines without spans are dealt to | 158, 94 |
+| A small batch's row fits no crown, so dealing it costs more proofs | It needs more idle machines | 107, 101 |
+| On seed 104 `giant` aged until it could not lose 16 leaves, and went in rows of 8 for good | Ahead of its own queue, a row need only be in time | 129, 111 |
+
+With all rules, in one run each:
+
+| | seed | `giant`: late; median, s | offers a second in the outage | the homes' pay | MB a leaf |
+|---|--:|--:|--:|--:|--:|
+| 280 s, before | 104 | 42 of 90; 81 | 241 | 7.8% | 5.96 |
+| After | 104 | 0; 49 | 111 | 6.4% | 4.88 |
+| Before | 105 | 38 of 90; 72 | 256 | 7.9% | 6.93 |
+| After | 105 | 0; 41 | 98 | 5.8% | 4.81 |
+| After | 106 | 0; 35 | 84 | 4.7% | 4.75 |
+| With `backlog` a fifth higher | 302 | 0; 37 | 86 | 4.8% | 4.76 |
+| **All 40 minutes** | 301 | 0 of 797; 33 | 86 | 4.6% | 4.74 |
+
+In that long run only 449 of 18,215 batches are late, nothing is refused, and extra work is 3.5%. One stream of blocks alone has 151 of them: rows do not cure the blocks. The homes' pay before, over 40 minutes, was not measured. If it is as in the short runs, they keep only 60%.
+
+**Draining,** on seed 302, by the longest wait of a leaf for its first offer, which is 2 to 4 s in calm. After 45 s without the region it is that at once. After the leader and half of the provers were cut off for 45 s it is 42 s at first, 7 s after 20 s, and 3 s after 30 s.
+
+## What it costs
+
+- **A crowded fleet's slowest batches are slower.** In `gigagas-mixed.toml` the 99th percentile went from 22.8 to 28.1 s, and extra work from 1.3 to 2.4%. Proofs fell from 20.4 to 17.6 a batch, and the homes' pay rose from 11.9 to 13.1%.
+- **A lost row costs more.** Extra work in the short runs went from about 4.8% to between 4.8 and 6.8%.
+- **Not measured:** `coppice bench`, and what posing as small machines gains in a crowded fleet, where they are now always busy.
+
 ## Wrong guesses
 
-- **That an ageing batch must be allowed a span which it cannot afford to lose.** It gained 7 s, and no deadline. So deadlines still come first.
+- **That an ageing batch can keep time to lose its rows.** Seed 45 said so, and seed 104 did not. Only a rollup's own queue lifts that rule, since anybody can make a backlog for others.
 - **That spans must keep no room at all.** Leaving the room of as many single jobs gave the very same run.
 - **That homes broke rows because they were dealt too many.** A batch was passed over whenever no server was idle, so the rest of its dealt row waited for servers, which took it in pieces.

@@ -193,8 +193,9 @@ That holds where the fleet frees a server's worth of slots within the overhead, 
 A smaller one is crowded while batches queue, and the rollup's waiting jobs, times the rollups that wait, are more than its slots. None of this is for a tight batch, a narrow reach, or jobs that cannot count on spans.
 
 - Among the shapes of at most four waves and a quarter of the window, the tallest wins, whatever its price. It gets the fewest slots if over half of the fleet is busy, unless it is a copy. It leaves the room that as many single jobs would.
+  While its rollup has several batches waiting, it need only be in time if it is not lost.
 - With 4 jobs waiting at one level, none goes to a machine without spans, and with 8 none takes a gap. That holds for copies too, but only where gaps are waited out, and not once a prover has objected to the rollup.
-- A subtree is dealt to machines that are up to 1.5 times slower than the server. The rest of it goes next, to any small machine of up to twice the usual pace.
+- A subtree is dealt only to machines without spans, which may be 1.5 times slower than the server. The rest of it goes next, to any of up to twice the usual pace. One that is cut short needs twice as many idle as a whole tier.
 
 **Failure.** A span that lapses, stalls or is forged is replaced by spans. Its jobs go alone once two leases have failed (four in a tight batch, and unless they are nearly all overhead), one has expired, or a prover has objected or given the span back. Before a fleet's first proof, jobs of over 30 s go alone or as a whole tree, and a span of over 30 s is overdue when a single job would be. A span's miss counts as two in a row.
 Trials take single merges. For them every fourth batch keeps its root out of its span, and every sixteenth tight batch gives up its crown, if a machine is owed one.
