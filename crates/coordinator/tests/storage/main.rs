@@ -16,5 +16,6 @@ mod lineage;
 mod lost;
 mod pages;
 mod repair;
+mod soundness;
 mod story;
 mod world;

@@ -79,12 +79,27 @@ impl Storage {
         self.pins.lock().iter().filter_map(named).collect()
     }
 
-    /// Secures each artifact soon after it is pinned.
+    /// The pinned artifacts of which this node has its copy, or those of which it has not.
+    pub(super) fn pinned(&self, is_held: bool) -> Vec<Artifact> {
+        self.pins.lock().iter().filter(|(_, pin)| pin.is_held == is_held).map(|it| *it.0).collect()
+    }
+
+    /// Gets a copy of each artifact soon after it is pinned. No poll, and so no silent peer, holds that up.
     pub(super) async fn archive(&self) -> Result<(), Stopped> {
         loop {
             sleep(ROUND).await;
-            let pinned: Vec<Artifact> = self.pins.lock().keys().copied().collect();
-            for artifacts in pinned.chunks(ARTIFACTS_PER_POLL) {
+            for artifacts in self.pinned(false).chunks(ARTIFACTS_PER_POLL) {
+                let held = self.hold(artifacts.to_vec()).await?;
+                self.note_unobtained(artifacts.iter().copied().filter(|it| !held.contains(it)));
+            }
+        }
+    }
+
+    /// Releases each pin soon after a majority has its copies.
+    pub(super) async fn release_pins(&self) -> Result<(), Stopped> {
+        loop {
+            sleep(ROUND).await;
+            for artifacts in self.pinned(true).chunks(ARTIFACTS_PER_POLL) {
                 self.secure(artifacts.to_vec()).await?;
             }
         }

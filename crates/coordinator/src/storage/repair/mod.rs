@@ -4,6 +4,7 @@
 //! and fetches the difference, so a missed message, a wiped disk and a flipped bit are all one case.
 //! Readers never wait for it: they fetch what they need themselves.
 
+mod absences;
 mod complete;
 mod fetch;
 mod health;
@@ -20,6 +21,7 @@ use coppice_proof::Digest;
 use futures::future::BoxFuture;
 use tokio::task::JoinSet;
 
+use self::absences::{Absences, Cause};
 pub(super) use self::fetch::{DOWNLOAD_BUDGET, MENDING_BUDGET};
 pub use self::health::Health;
 pub(super) use self::placed::RESTORING_BUDGET;
@@ -57,13 +59,13 @@ pub(super) struct Progress {
     stage: Stage,
     /// Counts the times it lost track, so that a pass begun before one cannot finish after it.
     skips: u64,
-    /// What the latest survey did not find, if there has been one.
-    absences: Option<(BTreeSet<Blob>, BTreeSet<Artifact>)>,
-    missing_blobs: Vec<Blob>,
+    /// The blobs that the latest survey looked for, if it found the node in service.
+    sought: Option<Vec<Blob>>,
+    absent_blobs: Absences<Blob>,
+    absent_artifacts: Absences<Artifact>,
     /// The absent blobs that may go to any worker, and the blobs that must leave a draining worker.
     to_place: BTreeSet<Blob>,
     surveyed_at: LeaseTime,
-    missing_artifacts: usize,
     missing_chapters: u64,
     /// The latest read of the history's scrub failed.
     is_unreadable: bool,
@@ -79,27 +81,31 @@ impl Storage {
         let repair = self.repair.lock();
         Health {
             is_reconciling: repair.stage == Stage::Reconciling
-                || repair.absences.is_none()
+                || repair.sought.is_none()
                 || self.cold.as_ref().is_some_and(Cold::awaits_inventory),
             is_damaged: self.history.is_damaged()
                 || self.cold.as_ref().is_some_and(Cold::is_damaged),
             is_unreadable: repair.is_unreadable,
             missing_blobs,
             missing_chapters: repair.missing_chapters,
-            missing_artifacts: repair.missing_artifacts,
+            missing_artifacts: repair.absent_artifacts.missing().count(),
         }
     }
 
     /// The blobs that open work needs and this node lacks, whether or not they are written off.
     pub(super) fn missing_blobs(&self) -> BTreeSet<Blob> {
         let mut missing = self.workers.lost();
-        missing.extend(&self.repair.lock().missing_blobs);
+        missing.extend(self.repair.lock().absent_blobs.missing());
         missing
     }
 
     /// Whether the latest survey found the node in service.
     pub(super) fn has_caught_up(&self) -> bool {
-        self.repair.lock().absences.is_some()
+        self.repair.lock().sought.is_some()
+    }
+
+    pub(super) fn note_unobtained(&self, artifacts: impl IntoIterator<Item = Artifact>) {
+        self.repair.lock().absent_artifacts.blame(artifacts, Cause::Trouble);
     }
 
     pub(super) fn lose_track(&self, now: LeaseTime) {
@@ -131,6 +137,7 @@ impl Upkeep {
             let chores = async {
                 let _stopped = futures::try_join!(
                     storage.archive(),
+                    storage.release_pins(),
                     storage.search_for_lost(),
                     storage.write_off_blobs(),
                     storage.reconcile(),
