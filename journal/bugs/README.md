@@ -179,6 +179,7 @@ The outside cases that they name were scripts for real processes. Commit `388aef
 - [`WatchTree` failed when an offer ended without a record](tree-stream-lost-an-offer.md)
 - [Equal transfers all print "Paid", and only some are paid](equal-transfers.md)
 - ["Refused; nothing changed", and then it applies](refused-then-applied.md)
+- [A request that was sent once was refused, and applied](refused-by-its-gateway.md)
 - [Following the advice after status 5 pays twice](wrong-nonce-advice.md)
 - [An order applies twice if a clone of the signer goes between](clone-forgets-order.md)
 - [A transfer that has paid exits with 5, and gives no nonce](paid-but-status-5.md)
@@ -282,6 +283,7 @@ The outside cases that they name were scripts for real processes. Commit `388aef
 - [Sound batches failed as too large for the log](group-too-long-for-the-log.md)
 - [A revoked worker was still served, and a restore revived it](revoked-worker-still-served.md)
 - [A node on a thin line never finished its repair](repair-on-a-thin-line.md)
+- [Sound nodes said that they were repairing](sound-nodes-repairing.md)
 - [Restarts of workers filled every coordinator's own disk](absent-worker-fills-the-disk.md)
 - [A stalled cache disk kept a daemon from proving](stalled-cache-idles-daemon.md)
 - [A daemon that was upgraded before its network got none of the new jobs](capabilities-lost-in-upgrade.md)

@@ -25,3 +25,4 @@ the market's state.
 
 **What has no fix.** An abandon with no data and no expiry that only a lying coordinator has seen: the others cannot tell it from a
 new one. Nor is one remembered that came before its rollup was registered or its hot key named, since any stranger could send those.
+`an_abandon_that_was_refused_before_its_hot_key_was_named_cannot_be_sent_again` shows the limit. To demand `data` or an expiry would close it, but would refuse programs that follow the manual of release 0.4.

@@ -43,3 +43,7 @@ and [is remembered](refused-abandon.md). `a_refused_order_with_no_expiry_cannot_
 
 Two more remedies were weighed for release 0.3.0. To demand an expiry would refuse every request of release 0.1.0, and of each program that leaves that optional field out, as the manual allows.
 To imply one from the first refusal needs that memory, and would bar the owner for good: its next try has the same bytes, and such a program can sign no others under that nonce.
+
+Two more were weighed for release 0.5.0, and not built. To use the nonce up at a refusal would make the owner's second try a conflict, and cannot bind a gateway that lies and logs nothing.
+To remember only refusals that have an expiry is bounded, but costs a write to the log that nobody pays for, and leaves out the requests that can apply for ever.
+The copies that the coordinators make themselves [are no longer behind a refusal](refused-by-its-gateway.md).

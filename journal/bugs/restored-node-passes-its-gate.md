@@ -30,7 +30,7 @@ Each machine's backup is from a step of a change of its own. Members sign rollba
 | A forked founder's log raises the others' floor, or its terms depose their leader | No loss. A higher floor only keeps a gate shut, and nobody votes for or follows a log that contradicts what it has committed. It can stop service until the fork is wiped. Not reproduced |
 | The eras change and change back | [Reproduced, and fixed](eras-change-back.md). No loss |
 | A large snapshot never arrives on a slow link | No loss: the node stays behind its gate |
-| A gateway's second copy of a bundle applies a request that it reported as refused | No loss, but a wrong answer: one more way to [refused, then applied](refused-then-applied.md). Not reproduced, and not fixed |
+| A gateway's second copy of a bundle applies a request that it reported as refused | No loss, but a wrong answer: one more way to [refused, then applied](refused-then-applied.md). Later [reproduced, and fixed](refused-by-its-gateway.md) |
 
 ## Leads from the tests of operations and stress, and from the review
 

@@ -12,7 +12,6 @@
 //! Nothing tells that last kind of censor from a leader whose link is saturated. But neither logs
 //! commands that another voter could take in, so one that stays that slow for minutes has failed too.
 
-use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -58,17 +57,16 @@ enum Outcome {
     Unclear,
 }
 
-/// Has a short `bundle` tried as soon as it is late and a later one is in. Censored arrivals hold up
+/// A short `bundle` is suspect as soon as it is late and a later one is in. Censored arrivals hold up
 /// every slash. A long bundle waits for its timeout, since a second copy would load a slow link.
-pub(crate) async fn suspect_once_overtaken(node: &Node, bundle: &Bundle) -> Infallible {
+pub(crate) async fn until_overtaken(node: &Node, bundle: &Bundle) {
     sleep(HEAD_START).await;
-    if bundle.weight() <= SHORT_WEIGHT {
-        while !node.numbering.has_passed(bundle.id) {
-            sleep(POLL_INTERVAL).await;
-        }
-        node.suspects.add(node.config.id, bundle.commands.clone());
+    if bundle.weight() > SHORT_WEIGHT {
+        return std::future::pending().await;
     }
-    std::future::pending().await
+    while !node.numbering.has_passed(bundle.id) {
+        sleep(POLL_INTERVAL).await;
+    }
 }
 
 pub(crate) async fn hold_trials<R>(node: Arc<Node>, awaited: Arc<Awaited<R>>) {

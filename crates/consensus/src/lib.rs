@@ -62,6 +62,7 @@ pub use gate::{Footnote, Freshness};
 pub use member::{Eras, Member, Members, NodeId};
 pub use peers::{Lane, MAX_MESSAGE_BYTES, Transport};
 pub use position::Position;
+pub use propose::Proposed;
 pub use replica::Replica;
 pub use state_machine::{
     Committed, LogIndex, Lookout, MembershipCheck, SnapshotCheck, StateMachine,

@@ -73,6 +73,6 @@ impl ChainFollower {
     async fn say(&self, sighting: Sighting) -> bool {
         let record = Record::Sighting(self.identity.sign(sighting));
         self.replica.is_in_service()
-            && matches!(self.log.commit_one(&record, Haste::Urgent).await, Ok(Ok(_)))
+            && self.log.commit_one(&record, Haste::Urgent).await.is_ok_and(|it| it.response.is_ok())
     }
 }

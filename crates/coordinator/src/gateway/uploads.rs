@@ -16,6 +16,7 @@ use futures::Stream;
 use tokio::time::{Instant, timeout_at};
 
 use super::Writes;
+use super::repeats::unless_in_doubt;
 use crate::machine::ThreadPool;
 use crate::replica::CheckState;
 use crate::storage::{Body, Content, WorkerHandle};
@@ -198,19 +199,29 @@ impl Writes {
         turn: Arc<Turn>,
     ) -> Result<Receipt, ApiError> {
         let largest_minority = self.replica.membership.lock().enrolled().count() / 2;
-        let mut failure = Ruling::NoMajority;
+        let (mut failure, mut has_copies) = (Ruling::NoMajority, false);
         for spare in iter::once(0).chain(0..=largest_minority) {
-            match self.queues.vet(case.clone(), spare, turn.clone()).await? {
-                Ruling::Applied(Err(Refusal::TooFewVerdicts { .. } | Refusal::VerdictMismatch))
+            let ruling = self.queues.vet(case.clone(), spare, turn.clone()).await?;
+            has_copies |= matches!(ruling, Ruling::Applied { has_copies: true, .. });
+            match ruling {
+                Ruling::Applied {
+                    outcome: Err(Refusal::TooFewVerdicts { .. } | Refusal::VerdictMismatch),
+                    ..
+                }
                 | Ruling::TryAgain => {}
-                Ruling::Applied(Err(Refusal::NotAwaited))
+                Ruling::Applied { outcome: Err(Refusal::NotAwaited), .. }
                     if self.replica.until_batch_is_accepted(&case.request).await =>
                 {
                     tracing::debug!(
                         "an early witness has overtaken its batch on the way to the log"
                     );
                 }
-                Ruling::Applied(outcome) => return self.conclude(&case.request, outcome).await,
+                Ruling::Applied { outcome, .. } => {
+                    return unless_in_doubt(
+                        self.conclude(&case.request, outcome).await,
+                        has_copies,
+                    );
+                }
                 Ruling::Unprovable(reason) => return Err(CheckError::Rejected(reason).into()),
                 ruling @ (Ruling::Unpaid(_) | Ruling::NoSpace | Ruling::NoMajority) => {
                     failure = ruling;
@@ -218,6 +229,14 @@ impl Writes {
                 }
             }
         }
+        unless_in_doubt(self.answer_without_a_majority(&case, failure).await, has_copies)
+    }
+
+    async fn answer_without_a_majority(
+        &self,
+        case: &Case,
+        failure: Ruling,
+    ) -> Result<Receipt, ApiError> {
         if let Some(check_state) = self.replica.holdings.lock().check_state(&case.request) {
             check_state.lacks_majority.store(true, Ordering::Relaxed);
         }

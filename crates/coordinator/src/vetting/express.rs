@@ -83,6 +83,13 @@ impl Express {
         Some(())
     }
 
+    /// Whether the leader may log a copy of this batch after its gateway's record. A witness or a
+    /// proof is left out: its sender wants it applied whatever the answer was.
+    pub(super) fn may_copy(&self, request: &Request) -> bool {
+        matches!(request, Request::Submit(_))
+            && self.replica.has_short_window.load(Ordering::Relaxed)
+    }
+
     /// Takes in a member's verdicts.
     pub(crate) fn hear(&self, sender: Address, message: &[u8]) -> Option<Bytes> {
         let verdicts: Verdicts = codec::decode(message)?;

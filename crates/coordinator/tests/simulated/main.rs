@@ -78,6 +78,7 @@ mod stage;
 mod stamps;
 mod standby;
 mod stops;
+mod stray_copies;
 mod terms;
 mod ticks;
 mod uneven_workers;

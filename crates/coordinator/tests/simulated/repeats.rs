@@ -100,3 +100,21 @@ async fn no_stranger_s_key_passes_for_one_of_many_that_were_revoked() {
     let answer = node.writes.submit_batch(copy, stream::iter([Ok(data)])).await;
     assert!(answer.is_err(), "a stranger has the receipt");
 }
+
+/// Known issue: a limit, since any stranger could send these. See `journal/bugs/refused-abandon.md`.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the refused abandon has applied")]
+async fn an_abandon_that_was_refused_before_its_hot_key_was_named_cannot_be_sent_again() {
+    let (stage, hot) = (Stage::new(1, 0, |_| {}).await, Key::from_seed(b"hot"));
+    let (node, operator) = (&stage.nodes[0], &stage.operator);
+    let BatchId { rollup, sequence: from, epoch } = first_batch();
+    let abandon = Abandon { rollup, from, epoch, data: None };
+    let request = SignedRequest::new(&hot, node.genesis().id(), operator.address(), abandon);
+    assert!(node.writes.send(request.clone()).await.unwrap_err().is(RefusalCode::NotAuthorized));
+
+    let instruction = Instruction::Authorize(Some(hot.address()));
+    let order = stage.sign(operator, Order { nonce: 2, id: None, instruction });
+    node.writes.send(order).await.unwrap();
+    stage.submit(operator, transactions().bytes().clone()).await.unwrap();
+    assert!(node.writes.send(request).await.is_err(), "the refused abandon has applied");
+}
