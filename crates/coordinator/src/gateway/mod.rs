@@ -7,6 +7,7 @@ mod at_stake;
 mod batches;
 mod bridge;
 mod declarations;
+mod doubt;
 mod finality;
 mod follow;
 mod lists;

@@ -1,13 +1,13 @@
-//! A refusal stands only if the request has not applied before, and the coordinators have made no copy that still could.
+//! A refusal stands only if the request has not applied before.
 //!
 //! The market refuses a repeat that it has forgotten, and one whose key has since been revoked.
 //! Records do not name their signer, so a repeat is answered for any key that the account has had.
 //! Releases before 0.3 forgot their revoked keys, so what may date from their time is answered for any key.
 
-use coppice_market::{Abandon, Market, Preview, Receipt, Refusal, RefusalCode, UploadTarget};
+use coppice_market::{Abandon, Market, Preview, Receipt, Refusal, UploadTarget};
 use coppice_proof::{BatchId, Sequence};
+use coppice_protocol::ApiError;
 use coppice_protocol::log::Request;
-use coppice_protocol::{ApiError, ErrorCode};
 
 use super::Writes;
 use crate::replica::Outcome;
@@ -60,23 +60,6 @@ impl Writes {
         let Request::GiveBack(signed) = request else { return Ok(true) };
         Ok(self.storage.lease(signed.request.lease).await?.is_some())
     }
-}
-
-/// A client knows of its own copies of a request, but not of those that the coordinators make. So if it `has_copies`,
-/// a refusal becomes the answer of a call that has timed out. The next try is screened, and then has none.
-pub(super) fn unless_in_doubt(
-    answer: Result<Receipt, ApiError>,
-    has_copies: bool,
-) -> Result<Receipt, ApiError> {
-    answer.map_err(|error| match error.code {
-        // No copy has other bytes, and nothing but the log finds this out.
-        ErrorCode::Refused(RefusalCode::EmptyBatch) => error,
-        ErrorCode::Refused(_) if has_copies => ApiError::unavailable(format!(
-            "one copy of the request was refused, and another may yet apply: {}",
-            error.message
-        )),
-        _ => error,
-    })
 }
 
 /// Whether a hot key may have had this request applied before release 0.3.

@@ -16,7 +16,7 @@ use futures::Stream;
 use tokio::time::{Instant, timeout_at};
 
 use super::Writes;
-use super::repeats::unless_in_doubt;
+use super::doubt::unless_in_doubt;
 use crate::machine::ThreadPool;
 use crate::replica::CheckState;
 use crate::storage::{Body, Content, WorkerHandle};
