@@ -79,6 +79,7 @@ mod stage;
 mod stamps;
 mod standby;
 mod stops;
+mod stray_copies;
 mod terms;
 mod ticks;
 mod tight_lane;
