@@ -112,6 +112,7 @@ and 1,250, 819 and 746 against 1,310, 1,261 and 760 at 250 kB.
 | requests | A deposit takes about 50 requests, and has 8 more bytes of call data | [denied deposits](bugs/made-deposit-denied.md), [twins](bugs/twin-deposits.md) |
 | availability | A command whose sends stay refused ends with status 5, where it waited for ever. HTTP 429 and 5xx are reported after about 15 s | [tips](bugs/refusals-raise-the-tip.md), [rate limits](bugs/claim-under-a-rate-limit.md) |
 | time | Once a rollup has abandoned anything, `batch submit --sequence` and `batch abandon` read its history unless they have `--epoch`, and wait while no coordinator can | [repeats](bugs/repeat-after-an-abandon.md) |
+| requests, availability | A batch that leaves early takes three more short reads, and stays in doubt for a minute if the one ahead fails. While checks wait, groups are smaller | [side by side](side-by-side.md), [floods](bugs/flood-on-the-checkers.md) |
 | requests, gas | The settler makes two more reads in each step. To withdraw a stale transaction costs a transfer's gas | [the operator's line](bugs/settler-takes-the-left-fork.md) |
 | availability | With a bridge, one member needs its Ethereum node to begin a rollback. A disk that crashed with its history ahead of its log begins none without a flag | [sheets](bugs/rollback-to-before-the-sheet.md), [cut logs](bugs/backup-with-a-cut-log.md) |
 | disk, availability | Nothing leaves for a shared bucket while the member outside it works off a backlog. If none that stays is outside, removing a dead member takes a minute | [evictions](bugs/evicted-on-pages-alone.md), [removals](bugs/last-member-outside-the-bucket.md) |

@@ -25,7 +25,8 @@ pub trait Worker: Send + Sync {
     async fn store(&self, blob: Blob, origin: Origin, until: LeaseTime) -> Result<(), Abstention>;
 
     /// Checks that `blob` proves `task`, and gives the proof's id unless the proof is forged. Nothing
-    /// is stored. Dropping the future skips a check that is still queued.
+    /// is stored. Dropping the future skips a check that is still queued. Unless the `origin` names the bulk
+    /// lane, the check has the turns of a tight batch.
     async fn check(&self, blob: Blob, origin: Origin, task: Box<SpanTask>) -> Checked;
 
     /// Sends a blob that the worker has to another worker, and returns once the blob has arrived.

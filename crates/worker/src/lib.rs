@@ -26,7 +26,7 @@ pub use self::api::{
     Abstention, Answer, Checked, Coordinator, Lane, LocatedInputs, LocatedPush, Origin, Screening,
     Source, Sweep, Transport, Worker, WorkerStatus,
 };
-pub use self::check::{Amended, Backends, CheckLoad, Checker, Checkers};
+pub use self::check::{Amended, Backends, CheckLoad, Checker, Checkers, Customer};
 pub use self::gauge::{Claim, Duty, Gauge, Threshold};
 pub use self::hops::{Cargo, Hop, Hops};
 pub use self::local::{LocalWorker, Parts};

@@ -301,7 +301,8 @@ impl Worker for LocalWorker {
     }
 
     async fn check(&self, blob: Blob, origin: Origin, task: Box<SpanTask>) -> Checked {
-        self.checkers.check(task, self.content(blob, origin).await?.into_bytes()).await
+        let is_tight = !matches!(origin, Origin::Pulled(_, Lane::Bulk));
+        self.checkers.check(task, self.content(blob, origin).await?.into_bytes(), is_tight).await
     }
 
     async fn push(&self, blob: Blob, to: Source, lane: Lane) -> Result<Span, Abstention> {

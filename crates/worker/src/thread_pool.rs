@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 use std::{io, mem, process};
 
+use futures::FutureExt;
 use futures::future::join_all;
 use parking_lot::Mutex;
 use tokio::runtime::{Builder, Runtime};
@@ -111,6 +112,18 @@ impl ThreadPool {
             _ => return work(),
         };
         task.await.unwrap_or_else(|_| process::abort())
+    }
+
+    /// Does `work` in its turn, and what that gives once its time is over.
+    pub(crate) fn spawn<Then: FnOnce() + Send + 'static>(
+        &self,
+        work: impl FnOnce() -> Then + Send + 'static,
+    ) {
+        match (&self.0, self.runtime()) {
+            (_, Some(runtime)) => drop(runtime.spawn(async { work()() })),
+            (Kind::Simulated(core), _) => drop(tokio::spawn(core.clone().run(work).map(|it| it()))),
+            _ => work()(),
+        }
     }
 
     /// Does a `check` as part of the work in hand, and says how long it took.

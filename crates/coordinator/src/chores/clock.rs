@@ -124,7 +124,8 @@ impl Timekeeper {
         let last = market.coordinator(coordinator).unwrap_or_default();
         let provers = self.replica.switchboard.lock().provers();
         self.strain.note_pulls(self.storage.workers.pull_delay());
-        let (delay, bearable) = self.strain.assess(&market, provers);
+        let (delay, bearable) =
+            self.strain.assess(&market, provers, self.replica.activity.offers_and_endings());
         let space = space(&self.storage.workers, &market);
         // A proof that cannot be stored cannot be accepted, so its job had better not be offered.
         let bearable = if space == Space::Full { 0 } else { bearable };

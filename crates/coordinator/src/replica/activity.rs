@@ -55,6 +55,10 @@ impl Activity {
         }
     }
 
+    pub(crate) fn offers_and_endings(&self) -> (u64, u64) {
+        (self.offers.get(), self.leases.iter().map(Counter::get).sum())
+    }
+
     pub(crate) fn note_no_space(&self) {
         self.no_space_votes.inc();
     }

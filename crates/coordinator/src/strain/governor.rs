@@ -38,11 +38,11 @@ const HABITUATION: f64 = 10.0;
 /// A longer step means that the log stood still, which says nothing about capacity.
 const LONGEST_STEP: Duration = Duration::from_secs(1);
 
-/// What the market has done since its genesis.
+/// What this node has seen the market do.
 #[derive(Clone, Copy, Default)]
 pub(super) struct Progress {
     pub(super) offers: u64,
-    /// The offers that no longer hold a slot.
+    /// The offers and leases that are over. A span is one, however many slots it took.
     pub(super) ended: u64,
 }
 

@@ -206,8 +206,13 @@ impl Strain {
     }
 
     /// The delay, and how many offers a second this node can bear, given how many `provers` are
-    /// connected here.
-    pub(crate) fn assess(&self, market: &Market, provers: usize) -> (Duration, u32) {
+    /// connected here, and how many `offers` it has seen made and `ended`.
+    pub(crate) fn assess(
+        &self,
+        market: &Market,
+        provers: usize,
+        (offers, ended): (u64, u64),
+    ) -> (Duration, u32) {
         let (gauges, now) = (&mut *self.gauges.lock(), Instant::now());
         let members = market.membership().present().members.len();
         gauges.parcels.sample(members);
@@ -217,8 +222,6 @@ impl Strain {
         let crowd = tempo::crowd(provers, market.rules());
         self.slowdown.store(gauges.tempo.slowdown(is_jammed, crowd, now), Ordering::Relaxed);
         gauges.note_delay();
-        let offers = market.offers_made();
-        let ended = offers.saturating_sub(market.headroom().busy_slots);
         let limit = gauges.governor.limit(delay, Progress { offers, ended }, now);
         if delay > TARGET && gauges.quiet_until.is_none_or(|until| until <= now) {
             gauges.quiet_until = Some(now + WARNING_INTERVAL);

@@ -1,12 +1,13 @@
 //! One request's check on this node, which is done once however often the request comes.
 
 use std::sync::Arc;
-use std::time::Duration;
+use std::sync::atomic::Ordering;
 
 use bytes::Bytes;
-use coppice_market::{BatchFinding, BatchTask, LeafPlans, ProofFinding};
+use coppice_market::{BatchFinding, BatchTask, LeafPlans, Market, ProofFinding};
 use coppice_proof::{CheckError, SpanTask, Systems, Transactions};
 use coppice_protocol::log::{Finding, Terms};
+use coppice_worker::{Checker, Customer};
 use futures::FutureExt;
 use tokio::sync::{OwnedMutexGuard, oneshot};
 
@@ -14,9 +15,6 @@ use super::Examiner;
 use super::duty_rota::Role;
 use crate::replica::{CheckState, Opinion};
 use crate::storage::Body;
-
-/// Behind such a queue, a spare check would add to the load and seldom come first.
-const LONG_BACKLOG: Duration = Duration::from_millis(100);
 
 impl Examiner {
     /// The check is seen through even if its caller gives up, so that a resend finds it done. But
@@ -39,7 +37,7 @@ impl Examiner {
         let backend = self.checkers.backend_for(&terms).inspect(|_| check_state.refer_to_backend());
         let checker = backend.as_ref().unwrap_or(&self.checkers.built_in);
         let backlog = || body.check_backlog();
-        let stands_by = role.stands_by || (role.is_off_duty && backlog() >= LONG_BACKLOG);
+        let stands_by = role.stands_by || (role.is_off_duty && backlog() >= Checker::LONG_BACKLOG);
         let task = match terms {
             Terms::Proof(_)
                 if stands_by && checker.stand_by(&check_state.accepted, backlog).await =>
@@ -54,6 +52,8 @@ impl Examiner {
         };
         let (systems, meter) = (self.checkers.systems(), checker.clone());
         let data = body.bytes()?.clone();
+        let is_tight = self.is_tight(|market| market.would_be_tight(task.rollup, task.tree)).await;
+        let customer = Customer { rollup: Some(task.rollup), is_tight };
         let check = move || match describe(&systems, task, data) {
             Ok(finding) => Some(Opinion::Found(finding)),
             Err(CheckError::Rejected(reason)) => Some(Opinion::Unprovable(reason)),
@@ -67,7 +67,11 @@ impl Examiner {
             let _turn = turn;
             (!check_state.accepted.is_cancelled()).then(|| check_state.form_opinion(check))?
         };
-        Box::pin(checker.run(in_turn)).await
+        Box::pin(checker.run(customer, in_turn)).await
+    }
+
+    async fn is_tight(&self, ask: impl FnOnce(&Market) -> bool) -> bool {
+        self.replica.has_short_window.load(Ordering::Relaxed) && self.replica.look(ask).await
     }
 
     async fn check_proof(
@@ -78,10 +82,11 @@ impl Examiner {
         turn: OwnedMutexGuard<()>,
         role: Role,
     ) -> Option<Opinion> {
+        let is_tight = self.is_tight(|market| market.is_tight(task.top.statement.job.batch)).await;
         let (workers, body) = (self.storage.workers.clone(), body.clone());
         let mut check = Box::pin(async move {
             let (_turn, digest) = (turn, task.top.digest());
-            let checked = workers.check(&body, task, role.share);
+            let checked = workers.check(&body, task, role.share, is_tight);
             let valid = check_state.accepted.run_until_cancelled(checked).await?.ok();
             let finding = valid.map(|valid| Finding::Proof(ProofFinding { task: digest, valid }));
             check_state.form_opinion(|| finding.map(Opinion::Found))

@@ -58,7 +58,7 @@ impl Gatherer {
                 && size < most_bytes
                 && let Ok(next) = queue.try_recv()
             {
-                if !goes_with(&next, &waiting[0]) {
+                if !goes_with(&next, &waiting[0]) || self.may_hold_up(&next, &waiting[0]) {
                     left_over = Some(next);
                     break;
                 }
@@ -82,6 +82,16 @@ impl Gatherer {
                 }
             }
         }
+    }
+
+    /// A group's verdicts wait for its slowest check, and rollups take turns at the checkers. So while checks wait,
+    /// each group is of one rollup.
+    fn may_hold_up(&self, one: &Waiting, other: &Waiting) -> bool {
+        let checked_for = |it: &Waiting| match &it.case.request {
+            Request::Submit(signed) => Some(signed.request.batch.rollup),
+            request => request.for_lease().map(|it| it.lease.job.batch.rollup),
+        };
+        checked_for(one) != checked_for(other) && self.workers.make_checks_wait()
     }
 
     /// A group of the `waiting` cases, and every member's part in it.

@@ -67,6 +67,7 @@ mod rollbacks;
 mod round_trips;
 mod second_tries;
 mod seen_history;
+mod shared_checks;
 mod side_by_side;
 mod silence;
 mod slash_lists;

@@ -1,18 +1,20 @@
 //! Runs checks, and measures how many this node can take on.
 
 use std::collections::BTreeMap;
-use std::sync::{Arc, Weak};
+use std::process;
+use std::sync::Arc;
 use std::time::Duration;
 
 use coppice_market::{Rules, Workload};
-use coppice_proof::{RollupName, SystemName};
+use coppice_proof::SystemName;
 use coppice_telemetry::Scrape;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tokio::sync::Semaphore;
+use tokio::sync::oneshot;
 use tokio::time::{Instant, timeout_at};
 use tokio_util::sync::CancellationToken;
 
+use super::turns::{Customer, Turns};
 use crate::ThreadPool;
 
 /// About how many checks the mean looks back over. One that lost its core barely moves it.
@@ -41,6 +43,11 @@ pub struct CheckLoad {
 }
 
 impl CheckLoad {
+    /// Whether its backlog is [long](Checker::LONG_BACKLOG).
+    pub fn is_behind(&self) -> bool {
+        self.backlog >= Checker::LONG_BACKLOG
+    }
+
     /// See [`coppice_market::Workload::checks_per_second`].
     pub fn checks_per_second(&self, rules: &Rules) -> u32 {
         Workload::rate(self.each, self.backlog, rules.check_backlog_limit().into())
@@ -54,13 +61,15 @@ pub struct Checker {
     meter: Arc<Mutex<Meter>>,
 }
 
+/// Does some work, and gives what tells its caller.
+type Job = Box<dyn FnOnce() -> Box<dyn FnOnce() + Send> + Send>;
+
 #[derive(Default)]
 struct Meter {
     /// When each check that waits for a thread was queued, by its ticket.
     waiting: BTreeMap<u64, Instant>,
     next_ticket: u64,
-    /// The places in the pool of each rollup that has work in hand.
-    seats: BTreeMap<RollupName, Weak<Semaphore>>,
+    turns: Turns<(u64, Job)>,
     last_queued: Option<Instant>,
     /// What a proof costs this node, counting those that it is spared.
     mean: Duration,
@@ -71,39 +80,33 @@ struct Meter {
 }
 
 impl Checker {
+    /// Behind such a queue, a spare check would add to the load and seldom come first.
+    pub const LONG_BACKLOG: Duration = Duration::from_millis(100);
+
     /// A checker that runs on `pool`.
     pub fn new(pool: ThreadPool) -> Checker {
         Checker { pool, meter: Arc::default() }
     }
 
-    /// Does `work` when its turn comes, even if the caller has given up by then.
-    pub async fn run<T: Send + 'static>(&self, work: impl FnOnce() -> T + Send + 'static) -> T {
-        self.pool.run(self.enqueue(work)).await
-    }
-
-    /// The same, but the pool has only enough of one `rollup`'s work to keep its threads busy. So
-    /// another rollup's waits for two threads to come free, however long this one's backlog is.
-    pub(super) async fn run_for<T: Send + 'static>(
+    /// Does `work` when its `customer`'s [turn](super::turns) comes, even if the caller has given up by then.
+    pub async fn run<T: Send + 'static>(
         &self,
-        rollup: RollupName,
+        customer: Customer,
         work: impl FnOnce() -> T + Send + 'static,
-    ) -> Option<T> {
-        let seats = self.meter.lock().seats_of(rollup, self.pool.threads() + 1);
-        let (pool, work) = (self.pool.clone(), self.enqueue(work));
-        let in_turn = async move {
-            let _seat = seats.acquire().await;
-            pool.run(work).await
-        };
-        tokio::spawn(in_turn).await.ok()
-    }
-
-    /// Counts `work` as waiting, until it begins.
-    fn enqueue<T, Work: FnOnce() -> T>(&self, work: Work) -> impl FnOnce() -> T + use<T, Work> {
-        let (meter, ticket) = (self.meter.clone(), self.meter.lock().enqueue());
-        move || {
-            meter.lock().waiting.remove(&ticket);
-            work()
-        }
+    ) -> T {
+        let ((sender, done), meter) = (oneshot::channel(), self.meter.clone());
+        let job: Job = Box::new(|| {
+            let result = work();
+            Box::new(|| _ = sender.send(result))
+        });
+        meter.lock().enqueue(customer, job);
+        // A thread chooses its job only when it is free, so it never waits for another thread to hand it one.
+        self.pool.spawn(move || {
+            let job = meter.lock().next_job();
+            job()
+        });
+        // Only a panic drops a job.
+        done.await.unwrap_or_else(|_| process::abort())
     }
 
     /// Whether proofs have lately been so quick to check that they need no thread of their own.
@@ -196,19 +199,17 @@ impl Checker {
 }
 
 impl Meter {
-    fn enqueue(&mut self) -> u64 {
+    fn enqueue(&mut self, customer: Customer, job: Job) {
         self.next_ticket += 1;
         self.last_queued = Some(Instant::now());
         self.waiting.insert(self.next_ticket, Instant::now());
-        self.next_ticket
+        self.turns.push(customer, (self.next_ticket, job));
     }
 
-    fn seats_of(&mut self, rollup: RollupName, count: usize) -> Arc<Semaphore> {
-        self.seats.retain(|_, seats| seats.strong_count() > 0);
-        let known = self.seats.entry(rollup).or_default();
-        let seats = known.upgrade().unwrap_or_else(|| Semaphore::new(count).into());
-        *known = Arc::downgrade(&seats);
-        seats
+    fn next_job(&mut self) -> Job {
+        let (ticket, job) = self.turns.pop().expect("each job asks for one turn");
+        self.waiting.remove(&ticket);
+        job
     }
 
     fn learn(&mut self, took: Duration) {
@@ -236,12 +237,17 @@ mod tests {
 
     const LIMIT: Duration = Duration::from_secs(4);
 
+    fn enqueue(meter: &mut Meter) {
+        meter.enqueue(Customer { rollup: None, is_tight: false }, Box::new(|| Box::new(|| {})));
+    }
+
     #[tokio::test(start_paused = true)]
     async fn one_rollup_s_backlog_holds_up_no_other_and_still_counts() {
         let checker = Checker::new(ThreadPool::simulated(LIMIT));
         let check = |rollup: &str| {
             let meter = checker.clone();
-            checker.run_for(rollup.parse().unwrap(), move || meter.time(|| Ok::<(), ()>(())))
+            let customer = Customer { rollup: rollup.parse().ok(), is_tight: false };
+            checker.run(customer, move || meter.time(|| Ok::<(), ()>(())))
         };
         let neighbour = async {
             tokio::time::sleep(LIMIT / 2).await;
@@ -254,7 +260,7 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn only_a_stream_of_costly_checks_is_pressing() {
         let mut meter = Meter::default();
-        meter.enqueue();
+        enqueue(&mut meter);
         meter.learn(COSTLY / 2);
         assert!(!meter.is_pressed());
         meter.learn(COSTLY * 2);
@@ -268,14 +274,14 @@ mod tests {
         let mut meter = Meter::default();
         assert_eq!(meter.rate(8, LIMIT), u32::MAX);
         [50, 150].map(Duration::from_millis).into_iter().for_each(|took| meter.learn(took));
-        let ticket = meter.enqueue();
+        enqueue(&mut meter);
         assert_eq!(meter.rate(8, LIMIT), 100);
 
         tokio::time::advance(LIMIT * 3 / 4).await;
         assert_eq!(meter.rate(8, LIMIT), 25);
         tokio::time::advance(LIMIT).await;
         assert_eq!(meter.rate(8, LIMIT), 0);
-        meter.waiting.remove(&ticket);
+        drop(meter.next_job());
         meter.learn(Duration::from_secs(3_600));
         assert_eq!(meter.rate(8, LIMIT), 1);
     }

@@ -6,6 +6,7 @@
 mod amended;
 mod backends;
 mod checker;
+mod turns;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -22,6 +23,7 @@ use tokio::sync::Mutex;
 pub use self::amended::Amended;
 pub use self::backends::Backends;
 pub use self::checker::{CheckLoad, Checker};
+pub use self::turns::Customer;
 use crate::{Abstention, Checked, ThreadPool};
 
 /// The checkers of every proof system.
@@ -109,11 +111,11 @@ impl Checkers {
             let _turn = turn;
             question(&*system)
         };
-        backend.checker.run(in_turn).await
+        backend.checker.run(Customer { rollup: None, is_tight: false }, in_turn).await
     }
 
     /// Checks a proof in its turn. Dropping the future skips a check that is still queued.
-    pub(crate) async fn check(&self, task: Box<SpanTask>, proof: Bytes) -> Checked {
+    pub async fn check(&self, task: Box<SpanTask>, proof: Bytes, is_tight: bool) -> Checked {
         let backend = self.backend(task.top.profile.system).map(|it| it.checker);
         let checker = backend.as_ref().unwrap_or(&self.built_in);
         let (system, meter) =
@@ -137,12 +139,11 @@ impl Checkers {
                 }
             })
         };
-        match backend {
-            // A backend may hang, however quick it has been.
-            Some(_) => checker.run_for(rollup, in_turn).await.ok_or(Abstention::Unreachable)?,
-            None if checker.has_trivial_checks() => in_turn(),
-            None => checker.run(in_turn).await,
+        // A backend may hang, however quick it has been.
+        if backend.is_none() && checker.has_trivial_checks() {
+            return in_turn();
         }
+        checker.run(Customer { rollup: Some(rollup), is_tight }, in_turn).await
     }
 
     pub(crate) fn loads(&self) -> Vec<CheckLoad> {

@@ -104,6 +104,12 @@ impl Workers {
         statuses.any(|status| status.checks.iter().any(|load| load.is_pressed))
     }
 
+    /// The same, or has checks waiting. One rollup's may then take far longer than another's.
+    pub(crate) fn make_checks_wait(&self) -> bool {
+        let mut statuses = self.statuses().into_iter().chain([self.built_in.status()]);
+        statuses.any(|it| it.checks.iter().any(|load| load.is_pressed || load.is_behind()))
+    }
+
     /// Takes in the remote workers' latest statuses: their space, and any disk that hangs.
     pub(crate) fn review(&self) {
         let mut spare = 0u64;

@@ -368,7 +368,13 @@ impl Workers {
 
     /// Checks `body` where it is, unless that worker's backend is out. This node checks a `share` of
     /// all such proofs. See [`Worker::check`].
-    pub(crate) async fn check(&self, body: &Body, task: Box<SpanTask>, share: f64) -> Checked {
+    pub(crate) async fn check(
+        &self,
+        body: &Body,
+        task: Box<SpanTask>,
+        share: f64,
+        is_tight: bool,
+    ) -> Checked {
         let system = task.top.profile.system;
         let backend = self.built_in.checkers.backends().find(|backend| *backend == system);
         let remote = match body {
@@ -381,10 +387,12 @@ impl Workers {
         };
         self.shares.lock().note(backend, remote.is_some(), share, body.blob());
         if let Some(at) = remote {
-            return at.worker.check(body.blob(), Origin::NONE, task).await;
+            let lane =
+                if is_tight { coppice_worker::Lane::Proofs } else { coppice_worker::Lane::Bulk };
+            return at.worker.check(body.blob(), Origin::Pulled(Vec::new(), lane), task).await;
         }
         let content = self.content(body).await.ok_or(Abstention::NoBytes)?;
-        self.built_in.check(body.blob(), Origin::Given(content), task).await
+        self.built_in.checkers.check(task, content.into_bytes(), is_tight).await
     }
 
     /// The bytes of `body`, in this process.
