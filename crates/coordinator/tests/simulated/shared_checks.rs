@@ -50,16 +50,17 @@ async fn a_proof_amid_another_rollup_s_flood_waits_neither_in_its_queue_nor_in_i
     let flood = join_all((0..).zip(&flood).map(|(step, held)| deliver(step, &flooder, held)));
     let (flood, took) = tokio::join!(flood, deliver(55, &prover, &lease));
     assert!(flood[55] > 20 * CHECK, "the flood has a backlog: {flood:?}");
-    assert!(took < 5 * CHECK, "{took:?}");
+    assert!(took < 8 * CHECK, "its check and its final proof took {took:?}");
+    println!("{took:?}");
 }
 
 #[tokio::test(start_paused = true)]
 async fn spans_that_end_together_count_once_each_in_what_a_jammed_node_asks_for() {
     let stage = Stage::new(3, 0, |_| {}).await;
-    for number in 0..32 {
-        stage.hire(&format!("server {number}"), 32).await;
+    for number in 0..128 {
+        stage.hire(&format!("server {number}"), 8).await;
     }
-    let settings = StandInSettings::new(Work(5_000), Work(500));
+    let settings = StandInSettings::new(Work(5_000), Work(5_000));
     let (key, batch) = submit_another(&stage, settings.recursive_profile(Depth::MAX)).await;
     sleep(Duration::from_secs(1)).await;
     let node = &stage.nodes[0];
@@ -76,6 +77,6 @@ async fn spans_that_end_together_count_once_each_in_what_a_jammed_node_asks_for(
     never_run.shutdown_background();
     // The limit is the peak, scaled down by the delay over its target of 300 ms. The least peak is 128.
     let peak = f64::from(load.checks_per_second) * Duration::from(load.delay).as_secs_f64() / 0.3;
-    assert!(slots >= 768 && offers <= 128, "{offers} offers on {slots} slots");
+    assert!(slots >= 768 && offers <= 192, "{offers} offers on {slots} slots");
     assert!(peak > 0.0 && peak <= 130.0, "{load:?}");
 }

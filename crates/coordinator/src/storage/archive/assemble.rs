@@ -9,6 +9,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use coppice_market::{BatchRecord, ProvedBatch};
 use coppice_proof::{Address, CheckError, ProofSystem, State, Transactions};
+use coppice_worker::Customer;
 use futures::stream::{self, FuturesUnordered};
 use futures::{FutureExt, StreamExt, TryStreamExt};
 use tokio::time::{Instant, timeout, timeout_at};
@@ -161,7 +162,8 @@ impl Storage {
                 assembly.system.assemble(tree, &parts)
             });
         };
-        let assembled = self.pool.run(move || {
+        let customer = Customer { rollup: Some(assembly.proved.batch.rollup), is_tight: false };
+        let assembled = self.workers.built_in.checkers.built_in.run(customer, move || {
             let Assembly { system, proved, start, .. } = &*assembly;
             let proof = system.assemble(tree, &parts)?;
             let transactions = Transactions::decode(data).map_err(CheckError::rejected)?;
