@@ -48,3 +48,4 @@ Each change to an existing test, judge or scenario since release 0.4.0 has a row
 | `3cd2e2b1`, `c1de5dc8` | The mutant `lacks-the-latest-sheet` | Tests that miss a market which only lacks the sheet. The mutant now also lets one serve whose sheet differs while its pending sheet is unsure, so it may be caught for that alone | The old line is gone. `3cd2e2b1` planted the old bug exactly, but its text occurs twice. At the new place, give `None` only for `ChainComparison::Ahead`, and else `judge(false).await` | weaker: put it back. `e9717e98` does as the reader advised, and has not been read itself |
 | `72de30ca` | `a_burst_on_thin_lines_causes_no_election…`, whose seed, load and limits are unchanged | Nothing new, but its pass is luck: one seed in four has an election, with or without doubts | The product's change stands on its own, but only deals the run anew and fixes no election. The known issues say so. A failing seed, marked as expected to fail, is still owed | as strict |
 | `87ed0dc1` | The simulated target is loaded for 280 s, all of its outage, and not for 200 s | The load is heavier, but the test of `giant` is expected to fail, so the change keeps it green | At 200 s it had stopped failing. At 280 s `coppice sim` has 56% of `giant` on time. The test itself was not run again | not read yet |
+| with the fix for [a late GPU](bugs/daemon-starts-before-its-gpu.md) | `a_daemon_that_is_told_to_use_gpus_and_finds_none_says_why` wanted status 2 from `prover run`. It now wants the same reason in the log, and work once the driver is there. It wants status 2 and the reason from `prover init` | A daemon that exits for lack of a GPU | That exit was the bug | not yet read |

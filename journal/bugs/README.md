@@ -393,7 +393,9 @@ The outside cases that they name were scripts for real processes. Commit `388aef
 
 ## Slashes
 
-- [A daemon claims a long job while it owes a short one](long-job-takes-the-debt-s-slot.md)
+- [A daemon claimed a long job while it owed a short one](long-job-takes-the-debt-s-slot.md)
+- [A drained daemon went back to work](drained-daemon-works-on.md)
+- [A daemon that started before its GPU stayed down](daemon-starts-before-its-gpu.md)
 - [A self-test repeats a long leaf while a short lease runs out](self-test-outlasts-the-lease.md)
 - [A daemon cancels a slow job twice, and is slashed, though it had twice the time that it needed](slow-job-is-cut-until-slashed.md)
 - [One rollup's program runs out of memory, and a daemon is slashed for another's span](hungry-program-starves-a-span.md)

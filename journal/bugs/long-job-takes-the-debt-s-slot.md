@@ -1,11 +1,24 @@
-# A daemon claims a long job while it owes a short one
+# A daemon claimed a long job while it owed a short one
 
-**Found by** an independent model, testing backends and programs with spans. **It is open.**
+**Found by** an independent model, testing backends and programs with spans, and by another, testing the clients.
 
-**How it showed.** A backend hung once, and its job was given back at the expiry. The daemon, of one slot, claimed a long job. A rival then won the first, so the debt had no slot until its last moment, and was slashed. It ran only with 90 s to make good, and depends on timing. A restart within an offer's lifetime does the same.
+**How it showed.** A backend hung once, and its job was given back at the expiry. The daemon, of one slot, claimed a long job. A rival then won the first, so the debt had no slot until its last moment, and was slashed.
+A daemon that restarted just after an expiry, within the lifetime of the next offer, did the same.
 
-**Cause,** from reading. `prover/session/making_good.rs` counts only the debts that are being proved.
+**Cause.** The daemon's room counted only the debts that were being proved. One that waited for the first answer about it, for a rival's proof or for another debt's slot counted for nothing.
 
-**A fix to try.** Take no job that would leave an open debt no slot before its last chance.
+**Fix.** `session/debts_first.rs` has the rule that was missing: an offer may have a debt's slots only if its lease ends while every debt can still be made good after it.
+Until the first answer gives a debt's last moment, no offer may, so that question is now asked at once. An offer of the debt's own jobs is taken, since its proof serves both.
+If an offer lapses for a debt's sake, the debt's slots are no longer announced, since each lapse is a miss. They are then idle, so the debt is tried at once, and again after each rest.
 
-**Test.** The case `long_job_takes_the_debts_slot`, of the group `open`.
+**Rejected,** by reasoning alone.
+
+- To count only the debts that have had no answer. That cures the restart, and not the hang.
+- To keep a slot for every debt. Any operator's failing job would idle it for five minutes, and the job's own next lease could not come.
+- To stop the long job for the debt. That wastes its work, and its batch may go late, which ends its own time to make good.
+
+**Cost.** One lapsed offer. Where leases are about as long as the time to make good, a job that nobody can prove keeps its slots until its last moment, where it had one more try.
+
+**What remains.** A gateway that hides a debt from the welcome can have a long offer claimed in the second before the first look finds it.
+
+**Tests.** `simulated/debts_first.rs`. The scripts were `long_job_takes_the_debts_slot` and `new_job_overtakes_the_debt`.

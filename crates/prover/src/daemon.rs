@@ -38,6 +38,9 @@ impl Daemon {
     /// How long a daemon that is leaving waits to learn of its leases. It outlasts three frozen gateways.
     pub const STOP_PATIENCE: Duration = Duration::from_secs(20);
 
+    /// The [instance](coppice_market::Announcement::instance) that takes a name only to stop its daemon.
+    pub const DRAINED: u64 = u64::MAX;
+
     /// A daemon that works for `signer`'s account, with its own key or its hot key. Daemons
     /// that share an account each need a name: see [`Signer::on_machine`].
     pub fn new(signer: Signer, executor: Arc<dyn Executor>, config: Config) -> Self {
@@ -81,7 +84,7 @@ impl Daemon {
         Self { interrupted, ..self }
     }
 
-    /// Works until `shutdown` is cancelled, then finishes the leases that it holds.
+    /// Works until `shutdown` is cancelled or its machine is [drained](Self::DRAINED), then finishes the leases that it holds.
     ///
     /// Dropping the future instead is a crash. The next run finds the leases again.
     pub async fn run(self, shutdown: CancellationToken) -> Result<(), DaemonError> {
@@ -103,18 +106,21 @@ impl Daemon {
             Upkeep::new(signer.clone(), config, executor.clone()).with_stake_cap(stake_cap);
         let draining = CancellationToken::new();
 
-        // A refusal ends the upkeep as a shutdown would, since the leases are still worth finishing.
+        // A drain or a refusal ends the upkeep as a shutdown would, since the leases are still worth finishing.
         let keep_up = async {
-            let refusal = shutdown.run_until_cancelled(upkeep.run()).await;
+            let ending = shutdown.run_until_cancelled(upkeep.run()).await;
             // An offer that the market makes before it hears of the stop is still taken, or it would be a miss.
-            let is_in_service = refusal.is_none() && upkeep.has_had_name();
+            let is_in_service = ending.is_none() && upkeep.has_had_name();
             let mut retire = pin!(upkeep.retire());
             let has_retired = is_in_service && timeout(GRACE, &mut retire).await.is_ok();
             draining.cancel();
             if !has_retired {
                 retire.await;
             }
-            Ok(refusal)
+            if ending == Some(Ok(())) {
+                tracing::info!("it was drained");
+            }
+            Ok(ending.and_then(Result::err))
         };
         let risk_policy = caution.map(RiskPolicy::new);
         let input_cache = match input_folder {

@@ -21,7 +21,7 @@ use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
 use crate::retry::until_answered;
-use crate::{Config, DaemonError, Executor};
+use crate::{Config, Daemon, DaemonError, Executor};
 
 /// How often a prover that is short of its stake target looks for money that was sent to it, and
 /// one machine of a farm for slashes of the others.
@@ -115,11 +115,18 @@ impl Upkeep {
             && (view.instance != 0 || view.slots > 0)
     }
 
-    /// Runs until the network refuses something, or the name is taken.
-    pub(crate) async fn run(&self) -> DaemonError {
+    /// How this process ends if the `view` is true. The word that stops it also says why, since a later
+    /// question may get no answer.
+    fn ending(&self, view: &ProverView) -> Option<Result<(), DaemonError>> {
+        let is_drained = view.instance == Daemon::DRAINED;
+        self.is_superseded(view).then(|| is_drained.then_some(()).ok_or(DaemonError::NameTaken))
+    }
+
+    /// Runs until the machine is drained, or else until the network refuses something or the name is taken.
+    pub(crate) async fn run(&self) -> Result<(), DaemonError> {
         tokio::select! {
             biased;
-            error = self.keep_fit() => error,
+            ended = self.keep_fit() => ended,
             never = self.check_up() => match never {},
         }
     }
@@ -157,7 +164,7 @@ impl Upkeep {
     }
 
     /// The first look waits to be asked for, so that the work stream is open before any offer is made.
-    async fn keep_fit(&self) -> DaemonError {
+    async fn keep_fit(&self) -> Result<(), DaemonError> {
         let (mut short, mut systems) = (false, self.executor.systems());
         let shares_stake = self.signer.machine().machine.and(self.config.stake_target).is_some();
         loop {
@@ -179,22 +186,22 @@ impl Upkeep {
                 Ok(Some(shortfall)) => short = shortfall > Amount::ZERO,
                 // One coordinator's word must not stop a prover.
                 Ok(None) => {
-                    match self.signer.client().machine_according_to(2, self.signer.machine()).await
-                    {
-                        Some(views) if views.iter().all(|view| self.is_superseded(view)) => {
-                            return DaemonError::NameTaken;
-                        }
-                        _ => {
-                            self.signer.client().move_on();
-                            short = true;
-                        }
+                    let (client, machine) = (self.signer.client(), self.signer.machine());
+                    let views = client.machine_according_to(2, machine).await.unwrap_or_default();
+                    let endings = views.iter().map(|view| self.ending(view));
+                    let agreed =
+                        endings.reduce(|one, other| one.filter(|it| other.as_ref() == Some(it)));
+                    if let Some(Some(ending)) = agreed {
+                        return ending;
                     }
+                    client.move_on();
+                    short = true;
                 }
                 Err(error) if error.is(RefusalCode::OutOfSpace) => {
                     tracing::warn!(%error, "will try again");
                     short = true;
                 }
-                Err(refusal) => return refusal.into(),
+                Err(refusal) => return Err(refusal.into()),
             }
         }
     }

@@ -77,6 +77,39 @@ fn a_machine_is_drained_by_its_name_and_its_daemon_ends_well() {
 }
 
 #[test]
+fn a_daemon_that_began_while_its_url_was_down_stays_drained() {
+    let mut network = Network::start(3);
+    let (owner, flags) =
+        (owner(&network), format!("--machine gpu-7 --rpc-url {}", network.urls[2]));
+    let (mut first, _) = start(&owner, &flags);
+    let notes = "ls ${COPPICE_HOME:-~/.coppice}/last-networks | grep -x '[0-9a-fx]*' || true";
+    eventually("its network is noted", || !owner.run(notes).is_empty());
+    assert_eq!(first.stop(Signal::SIGTERM), Some(0));
+    network.nodes.pop();
+    let (mut daemon, _) = start(&owner, &flags);
+    eventually("it works on its last network", || daemon.log().contains("announced"));
+    let _node = network.start_node(2);
+    owner.run("coppice prover drain gpu-7 --wait");
+    assert_eq!(daemon.end(), Some(0), "{}", daemon.log());
+}
+
+#[test]
+fn a_daemon_that_is_restarted_while_a_drain_waits_for_its_job_is_drained_again() {
+    let network = Network::with_rules(1, &[HOPELESS]);
+    let owner = owner(&network);
+    let (first, _) = start(&owner, "--machine gpu-7");
+    network.newcomer().run(ONE_LONG_JOB);
+    let lease = || owner.json("coppice prover status")["prover"]["assignments"][0].clone();
+    eventually("it holds a lease", || lease()["expires_at"].is_u64());
+    let _drain = owner.start("coppice prover drain gpu-7 --wait");
+    eventually("it is drained", || first.log().contains("it was drained"));
+    drop(first);
+    let (second, _) = start(&owner, "--machine gpu-7");
+    eventually("it is drained again", || second.log().contains("it was drained"));
+    assert_eq!(owner.json("coppice prover status")["prover"]["slots"], 0);
+}
+
+#[test]
 fn a_daemon_s_metrics_count_the_slot_that_a_lease_holds() {
     let network = Network::with_rules(1, &[HOPELESS]);
     let (owner, port) =

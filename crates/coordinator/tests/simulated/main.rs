@@ -17,6 +17,7 @@ mod crowding;
 mod custody;
 mod daemon;
 mod damaged_memory;
+mod debts_first;
 mod divergence;
 mod doubts;
 mod drains;

@@ -51,6 +51,26 @@ async fn a_busy_daemon_that_stops_cleanly_lets_no_offer_lapse() {
     assert_eq!(reads.batch(batch).await.unwrap().record.finality, None, "it ran out of work");
 }
 
+#[tokio::test(start_paused = true)]
+async fn a_daemon_that_reaches_only_a_minority_knows_a_drain_from_a_rival_for_its_name() {
+    let (stage, key) = (Stage::new(5, 0, |_| {}).await, Key::from_seed(b"prover"));
+    stage.open_account(&key, Instruction::Stake(FUNDS)).await;
+    let line = || Line::to(&stage, Duration::ZERO);
+    let signer = Signer::new(line().without(&[2, 3, 4]).client(), key.clone());
+    let daemon =
+        Daemon::new(signer, Arc::new(stock(&stage)), Config { slots: 1, stake_target: None });
+    let running = tokio::spawn(daemon.run(CancellationToken::new()));
+    let view = async || stage.nodes[0].reads.prover(key.address()).await.ok();
+    let view = eventually("its announcement", view).await;
+    sleep(Duration::from_secs(1)).await;
+
+    let owner = Signer::new(line().client(), key);
+    let stop = owner.announcement(view.announcement_serial + 1, 0, view.systems);
+    let stop = owner.sign_announcement(Announcement { instance: Daemon::DRAINED, ..stop }).await;
+    owner.client().send(&stop.unwrap()).await.unwrap();
+    assert_eq!(running.await.unwrap(), Ok(()));
+}
+
 /// Each job ends the daemon's process, until the machine is mended.
 struct Fatal {
     stock: HonestExecutor,

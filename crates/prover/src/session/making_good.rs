@@ -5,10 +5,11 @@
 //! | has expired | at once |
 //! | was given back | once another machine has proved the job, since only that costs the bond, and again after each failure |
 //! | was given back, and its time to make good is ending | once, since another machine may yet prove the job |
+//! | was given back, and keeps its slots from the market (see `debts_first`) | at once, and again after each failure |
 //! | is owed in any way when the daemon is stopped | once more, before the daemon leaves |
 //!
-//! So a job that nobody can prove takes one more try, and holds no slot meanwhile. That another machine
-//! has proved a failed job also tells the risk policy of a flaw, long before the slash would.
+//! So a job that nobody can prove takes one more try, and short leases use its slot meanwhile. That another
+//! machine has proved a failed job also tells the risk policy of a flaw, long before the slash would.
 
 use std::time::Duration;
 
@@ -29,6 +30,8 @@ const SHORTEST_PAUSE: Duration = Duration::from_millis(500);
 const LONGEST_PAUSE: Duration = Duration::from_secs(8);
 /// The longest wait between two tries at a sound job. It leaves time for one after a fault of minutes.
 const LONGEST_REST: Duration = Duration::from_secs(30);
+/// A coordinator may name any last moment, and a clock cannot hold them all.
+const LONGEST_DEBT: Duration = Duration::from_hours(24 * 365);
 /// How many debts are followed beyond one for each slot, since any operator can submit jobs that fail.
 const SPARE_DEBTS: usize = 256;
 /// How much all debts together keep of their inner proofs.
@@ -36,7 +39,11 @@ const MOST_PROGRESS_BYTES: usize = 256 << 20;
 
 /// A lease that may have to be made good.
 pub(super) struct Debt {
-    assignment: Assignment,
+    pub(super) assignment: Assignment,
+    /// When no proof saves its bond any more, at the earliest. Unset until the first answer.
+    pub(super) last_moment: Option<Instant>,
+    /// Whether no offer may have its slots, however short.
+    pub(super) keeps_slots: bool,
     /// There is always one question on its way.
     question: Option<AbortHandle>,
     pause: Duration,
@@ -52,15 +59,22 @@ pub(super) struct Debt {
     /// Why it was last taken up, if it had been given back.
     retry: Option<Retry>,
     /// The proof that was made under another lease of its span.
-    proof: Option<SpanProof>,
+    pub(super) proof: Option<SpanProof>,
     /// The inner proofs that its last try has left.
     progress: Option<Progress>,
+}
+
+impl Debt {
+    /// How long before its last moment a try must be due: a lease's length, and the pause before it is seen to be.
+    pub(super) fn time_needed(&self) -> Duration {
+        Duration::from(self.assignment.time_allowed).saturating_add(LONGEST_PAUSE)
+    }
 }
 
 impl Session<'_> {
     /// Follows a lease that the network lists as owed.
     pub(super) fn owe(&mut self, assignment: Assignment) {
-        self.follow(assignment, Duration::ZERO);
+        self.follow(assignment, true);
     }
 
     /// Follows a lease whose job has failed, and which is owed unless its give-back turns out to be free.
@@ -72,7 +86,7 @@ impl Session<'_> {
             debt.rest = (2 * debt.rest).clamp(4 * SHORTEST_PAUSE, LONGEST_REST);
             debt.rests_until = Instant::now() + debt.rest;
         }
-        self.follow(assignment.clone(), SHORTEST_PAUSE);
+        self.follow(assignment.clone(), false);
         let kept = self.debts.values().flat_map(|debt| &debt.progress).chain([&progress]);
         if kept.map(Progress::bytes).sum::<usize>() <= MOST_PROGRESS_BYTES {
             self.debts.entry(assignment.lease).and_modify(|debt| debt.progress = Some(progress));
@@ -89,18 +103,20 @@ impl Session<'_> {
         }
     }
 
-    fn follow(&mut self, assignment: Assignment, pause: Duration) {
+    /// The first question is asked at once, since offers wait for its answer.
+    fn follow(&mut self, assignment: Assignment, is_new: bool) {
         let lease = assignment.lease;
         if let Some(debt) = self.debts.get_mut(&lease) {
             debt.progress.take_if(|_| debt.assignment.span != assignment.span);
             debt.assignment = assignment;
         } else if self.executor.makes_good() && self.debts.len() < self.slots as usize + SPARE_DEBTS
         {
-            let is_new = pause.is_zero();
             let debt = Debt {
                 assignment,
+                last_moment: None,
+                keeps_slots: false,
                 question: None,
-                pause,
+                pause: Duration::ZERO,
                 rests_until: Instant::now(),
                 rest: Duration::ZERO,
                 is_new,
@@ -160,6 +176,8 @@ impl Session<'_> {
             risk_policy.proved_by_another(lease);
         }
         let time_left = make_good_until.filter(|&it| it > lease_time).map(|it| it - lease_time);
+        let left = Duration::from(time_left.unwrap_or_default()).min(LONGEST_DEBT);
+        debt.last_moment = Some(Instant::now() + left);
         let is_idle = !self.book.is_in_progress(lease);
         if is_leaving {
             // A lease that was given up with no report stays open until its expiry, for the next run.
@@ -169,15 +187,15 @@ impl Session<'_> {
         }
         let is_due =
             if is_leaving { debt.holds_up_stop } else { debt.rests_until <= Instant::now() };
-        if let Some(left) = time_left.filter(|_| is_idle && is_due) {
-            let is_last_chance = left <= debt.assignment.time_allowed + LONGEST_PAUSE.into();
+        if time_left.is_some() && is_idle && is_due {
+            let is_last_chance = left <= debt.time_needed() && debt.retry.is_none();
             debt.assignment.expires_at = term.map(|term| term.expires_at);
             match phase {
                 OpenPhase::Expired => self.make_good(lease, None),
                 OpenPhase::GivenBack if is_proved => {
                     self.make_good(lease, Some(Retry::ProvedElsewhere))
                 }
-                OpenPhase::GivenBack if is_leaving || is_last_chance && debt.retry.is_none() => {
+                OpenPhase::GivenBack if is_leaving || is_last_chance || debt.keeps_slots => {
                     self.make_good(lease, Some(Retry::LastChance))
                 }
                 _ => {}
@@ -188,13 +206,20 @@ impl Session<'_> {
 
     fn make_good(&mut self, lease: LeaseId, retry: Option<Retry>) {
         if self.debts_in_hand() >= self.slots.max(1) as usize {
-            return;
+            return self.keep_slots(lease);
         }
         let debt = self.debts.get_mut(&lease).expect("it is followed");
         debt.retry = retry;
         debt.holds_up_stop &= !self.book.is_draining();
         self.book.release(lease);
         self.book.reopened(debt.assignment.clone());
+    }
+
+    /// Its slots are idle until its try begins, so the questions about it come quickly again.
+    pub(super) fn keep_slots(&mut self, lease: LeaseId) {
+        let debt = self.debts.get_mut(&lease).expect("it is followed");
+        (debt.keeps_slots, debt.pause) = (true, SHORTEST_PAUSE);
+        self.ask_about(lease);
     }
 
     pub(super) fn forget_debt(&mut self, lease: LeaseId) {

@@ -1,6 +1,7 @@
 //! The async shell around the [`Book`]: it feeds in what happens, and carries out what follows.
 
 mod actions;
+mod debts_first;
 mod earlier_failures;
 mod endings;
 mod inputs;

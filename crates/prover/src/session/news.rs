@@ -8,6 +8,11 @@ use crate::promises::{Binding, Finding};
 
 impl Session<'_> {
     pub(super) fn hear(&mut self, notice: Notice) {
+        if let Notice::Lapsed(lease) = notice
+            && let Some(offer) = self.postponed.iter().find(|it| it.lease == lease).cloned()
+        {
+            self.keep_slots_from(&offer);
+        }
         self.postponed.retain(|offer| match &notice {
             Notice::Welcome(_) => false,
             Notice::Lapsed(lease) => *lease != offer.lease,

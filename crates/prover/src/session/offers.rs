@@ -37,13 +37,13 @@ impl Session<'_> {
     /// Keeps the market from offering what there is no room for, since each lapse is a miss.
     pub(super) fn announce_free_slots(&self) {
         let capacity = self.executor.capacity(self.slots).min(self.slots as usize);
-        self.upkeep.set_slots(capacity.saturating_sub(self.debts_in_hand()) as u32);
+        self.upkeep.set_slots(capacity.saturating_sub(self.slots_kept_for_debts()) as u32);
     }
 
     pub(super) fn has_room_for(&self, offer: &Assignment) -> bool {
         let spans = self.proving.values().map(|(_, it)| it.assignment()).chain([offer]);
         let rows = spans.filter(|it| it.span.is_some()).filter_map(|it| it.input_bytes);
-        self.room() >= self.slots_for(offer)
+        self.room() >= self.slots_for(offer) + self.slots_owed_before(offer)
             && (offer.span.is_none()
                 || rows.fold(0, u64::saturating_add) <= most_input_bytes(self.slots as usize))
             && self.relisted.is_empty()

@@ -2,8 +2,10 @@
 
 use std::time::Duration;
 
+use coppice_client::Signer;
 use coppice_market::{Announcement, ProverView, RefusalCode};
 use coppice_proof::MachineName;
+use coppice_prover::Daemon;
 use serde_json::json;
 use tokio::time::sleep;
 
@@ -12,8 +14,6 @@ use crate::failure::{Failure, Outcome};
 use crate::options::SignerOptions;
 use crate::output::Output;
 
-/// The [instance](Announcement::instance) that takes a name only to stop its daemon.
-pub(super) const DRAINED: u64 = u64::MAX;
 const POLL: Duration = Duration::from_millis(500);
 
 const EXAMPLES: &str = "\
@@ -50,28 +50,46 @@ pub(crate) async fn run(arguments: Arguments, output: Output) -> Outcome {
         let message = format!("{account} has no machine {machine}; see `coppice prover status`");
         return Err(Failure::bad_input("unknown_machine", message));
     }
-    loop {
-        let view = client.machine(signer.machine()).await?;
-        let (serial, systems) =
-            view.map(|it| (it.announcement_serial, it.systems)).unwrap_or_default();
-        let stop = signer.announcement(serial.saturating_add(1), 0, systems);
-        let request = signer.sign_announcement(Announcement { instance: DRAINED, ..stop }).await?;
-        match client.send_to_a_majority(&request).await {
-            // The daemon has announced itself meanwhile.
-            Err(error) if error.is(RefusalCode::StaleAnnouncement) => sleep(POLL).await,
-            answer => break answer.map(drop)?,
-        }
+    take_its_name(&signer).await?;
+    if wait {
+        let _progress = output.spinner("waiting for its jobs");
+        until_idle(&signer).await?;
     }
-    let in_hand = |it: Option<ProverView>| it.map_or(0, |it| it.assignments.len() + it.owed.len());
-    let progress = output.spinner("waiting for its jobs");
-    while wait && client.agreed_machine(signer.machine(), in_hand).await? > 0 {
-        sleep(POLL).await;
-    }
-    drop(progress);
     let text = match wait {
         true => format!("{machine} is drained, and can be switched off."),
         false => format!("{machine} gets no more offers, and stops once its jobs are done."),
     };
     output.once_applied().print(&json!({ "account": account, "machine": machine }), text);
     Ok(())
+}
+
+async fn take_its_name(signer: &Signer) -> Outcome {
+    loop {
+        let view = signer.client().machine(signer.machine()).await?;
+        let (serial, systems) =
+            view.map(|it| (it.announcement_serial, it.systems)).unwrap_or_default();
+        let stop = signer.announcement(serial.saturating_add(1), 0, systems);
+        let stop = Announcement { instance: Daemon::DRAINED, ..stop };
+        match signer.client().send_to_a_majority(&signer.sign_announcement(stop).await?).await {
+            // The daemon has announced itself meanwhile.
+            Err(error) if error.is(RefusalCode::StaleAnnouncement) => sleep(POLL).await,
+            answer => return Ok(answer.map(drop)?),
+        }
+    }
+}
+
+/// A daemon that crashes meanwhile may be started again, and is then drained again.
+async fn until_idle(signer: &Signer) -> Outcome {
+    // A machine that the market has forgotten has no instance.
+    let has_daemon = |it: &ProverView| it.slots > 0 || ![0, Daemon::DRAINED].contains(&it.instance);
+    let has_jobs = |it: &ProverView| !it.assignments.is_empty() || !it.owed.is_empty();
+    let state = |view: Option<ProverView>| view.map(|it| (has_daemon(&it), has_jobs(&it)));
+    loop {
+        match signer.client().agreed_machine(signer.machine(), state).await? {
+            Some((true, _)) => take_its_name(signer).await?,
+            Some((false, true)) => {}
+            Some((false, false)) | None => return Ok(()),
+        }
+        sleep(POLL).await;
+    }
 }

@@ -187,6 +187,15 @@ impl Settings {
         shared.into_iter().chain(self.paces.clone()).collect()
     }
 
+    /// No wait for a GPU could end otherwise.
+    pub(super) fn check_gpus_have_a_backend(&self) -> Outcome {
+        if self.gpus && self.backends.is_empty() {
+            let advice = "`gpus` is set, but no backend; name one with --backend";
+            return Err(Failure::bad_input("bad_backend", advice));
+        }
+        Ok(())
+    }
+
     /// Asks each backend for its GPUs, and gives how many jobs they hold, if there are any.
     /// It fails only if `gpus` is set and there is none.
     pub(super) async fn find_gpus(&mut self) -> Outcome<Option<u32>> {

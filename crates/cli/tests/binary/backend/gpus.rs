@@ -32,10 +32,22 @@ fn init_finds_the_gpus_and_one_that_fails_costs_no_job_and_stops_no_other() {
 }
 
 #[test]
-fn a_daemon_that_is_told_to_use_gpus_and_finds_none_says_why() {
+fn a_daemon_that_is_told_to_use_gpus_and_finds_none_says_why_and_waits_for_them() {
     let network = Network::with_backend(1, &[]);
     let owner = network.newcomer();
-    owner.write("server", "echo the driver is not loaded >&2");
-    let run = "coppice prover run --gpus --backend 'example=sh server'";
-    assert!(owner.fails(run, BAD_INPUT, "bad_backend").contains("the driver is not loaded"));
+    assert!(
+        owner.fails("coppice prover run --gpus", BAD_INPUT, "bad_backend").contains("--backend")
+    );
+    let late = "[ -e loaded ] || { echo the driver is not loaded >&2; exit 1; }";
+    owner.write("server", format!("{late}{SERVER}"));
+    let flags = "--gpus --backend 'example=sh server'";
+    let init = format!("coppice prover init {flags}");
+    assert!(owner.fails(&init, BAD_INPUT, "bad_backend").contains("the driver is not loaded"));
+
+    let daemon = owner.start(&format!("coppice prover run --stake 1000000 {flags}"));
+    eventually("it says why it waits", || daemon.log().contains("the driver is not loaded"));
+    owner.write("loaded", "");
+    eventually("both have started", || daemon.log().matches("is fit for work").count() == 2);
+    eventually("it is announced", || daemon.log().contains("announced"));
+    assert_eq!(owner.json("coppice prover status")["prover"]["slots"], 5);
 }

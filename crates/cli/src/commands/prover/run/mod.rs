@@ -33,6 +33,8 @@ const WATCHED_INTERVAL: Duration = Duration::from_secs(2);
 const USUAL_INTERVAL: Duration = Duration::from_secs(20);
 /// The URLs have this long to name their network, before the daemon looks for its leases without them.
 const WAIT_FOR_URLS: Duration = Duration::from_secs(1);
+/// How often a daemon that has found no GPU looks again.
+const GPU_INTERVAL: Duration = Duration::from_secs(1);
 /// Signals within this time ask for one stop. A signal to a whole group of processes comes twice if a
 /// container's first process or a wrapper passes it on.
 const ONE_STOP: Duration = Duration::from_millis(500);
@@ -47,7 +49,7 @@ Any number of daemons may work for one account, on one host or on many. Each get
 
 On SIGTERM or Ctrl-C it takes no more jobs, and finishes those that it holds. At a second signal it
 gives back the jobs for which that is still free, and stops within seconds. It waits out any outage
-of the network, also as it starts.
+of the network, also as it starts, and waits for GPUs that are not ready yet.
 
 Examples:
   coppice prover run --stake 5000000 --slots 4 --max-at-risk 200000
@@ -77,9 +79,7 @@ async fn prove(Arguments { file, work, mut signing }: Arguments, output: Output)
     // One config file serves every daemon of a host, so its port is only the first of several.
     let spare_ports = if work.metrics_listen.is_some() { 0 } else { SPARE_METRICS_PORTS };
     let mut settings = work.over(file.load(&signing.keystore)?);
-    if settings.gpus {
-        settings.slots = settings.slots.or(settings.find_gpus().await?);
-    }
+    settings.check_gpus_have_a_backend()?;
     let Settings { keystore, owner, rpc_url, network, .. } = &settings;
     signing.network.fall_back_on(rpc_url, *network);
     signing.network.trust_one();
@@ -89,14 +89,35 @@ async fn prove(Arguments { file, work, mut signing }: Arguments, output: Output)
     let (mut signals, reporter) = (StopSignals::listen()?, Arc::<Reporter>::default());
     let (home, stop) = (signing.network.notes_home(), Stop::default());
     let interval = serve_metrics(&settings, spare_ports, &reporter).await?;
-    let shift = Shift { settings, account, key, conditions, home, reporter, interval, output };
+    let work = async {
+        if settings.gpus {
+            stop.allow(wait_for_gpus(&mut settings, &reporter)).await?;
+        }
+        let reporter = Arc::clone(&reporter);
+        let shift = Shift { settings, account, key, conditions, home, reporter, interval, output };
+        work_where_the_urls_lead(&shift, &client, &signing.network, &stop).await
+    };
     tokio::select! {
-        ended = Box::pin(work_where_the_urls_lead(&shift, &client, &signing.network, &stop)) => ended?,
+        ended = Box::pin(work) => ended?,
         never = heed(async || signals.next().await, &stop) => match never {},
     }
-    let (summary, text) = shift.reporter.summary();
+    let (summary, text) = reporter.summary();
     output.print_event(&summary, text);
     Ok(())
+}
+
+/// A driver may load after the daemon has started, and leases of an earlier run may be waiting.
+async fn wait_for_gpus(settings: &mut Settings, reporter: &Reporter) {
+    loop {
+        match settings.find_gpus().await {
+            Ok(jobs) => {
+                settings.slots = settings.slots.or(jobs);
+                return reporter.waits_for_gpus(None);
+            }
+            Err(failure) => reporter.waits_for_gpus(Some(failure.message)),
+        }
+        sleep(GPU_INTERVAL).await;
+    }
 }
 
 /// While the URLs are silent it works on its last network, where leases may be running out. But the
@@ -147,6 +168,7 @@ async fn work_where_the_urls_lead(
             work.await
         }
     };
+    let is_drained = ended.is_ok() && !early.shutdown.is_cancelled();
     if let Err(failure) = ended {
         // It goes on only if the URLs lead elsewhere, or if their answer would let it stake enough.
         let is_held_back = stake > Some(most_stake)
@@ -157,7 +179,7 @@ async fn work_where_the_urls_lead(
         }
         tracing::warn!("left the network {guessed}: {}", failure.message);
     }
-    if stop.shutdown.is_cancelled() {
+    if stop.shutdown.is_cancelled() || is_drained {
         return Ok(());
     }
     let client = options.builder().network(stop.allow(named).await??).build()?;

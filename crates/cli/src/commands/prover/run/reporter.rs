@@ -42,6 +42,8 @@ struct Counters {
     /// The machine's totals in all its runs. They never fall, which Prometheus would take for a new start.
     tally: Option<Tally>,
     is_holding_back: bool,
+    /// Why it has found no GPU, while it waits for one.
+    lacks_gpus: Option<String>,
     /// Weak, since a backend's program ends when its system is dropped.
     systems: Vec<Weak<dyn ProofSystem>>,
 }
@@ -136,6 +138,15 @@ impl Reporter {
         self.0.lock().systems = systems.iter().map(Arc::downgrade).collect();
     }
 
+    /// Says why the daemon waits for its GPUs, or that it no longer does.
+    pub(super) fn waits_for_gpus(&self, reason: Option<String>) {
+        let known = &mut self.0.lock().lacks_gpus;
+        if let Some(reason) = reason.as_ref().filter(|_| *known != reason) {
+            tracing::warn!("waiting, since {reason}");
+        }
+        *known = reason;
+    }
+
     /// Counts the time of so many `slots` from now on.
     pub(super) fn set_slots(&self, slots: u32) {
         self.0.lock().usage.set_slots(slots);
@@ -205,7 +216,7 @@ impl Reporter {
 impl Monitored for Reporter {
     fn readiness(&self) -> Result<(), String> {
         let counters = self.0.lock();
-        counters.outages().map_or(Ok(()), Err)?;
+        counters.lacks_gpus.clone().or_else(|| counters.outages()).map_or(Ok(()), Err)?;
         match &counters.report {
             None => Err("no coordinator has answered lately".into()),
             Some(report) if report.outlook >= Outlook::NoDemand => Ok(()),

@@ -17,11 +17,9 @@ use tokio_util::task::AbortOnDropHandle;
 use super::name::Name;
 use super::reporter::Reporter;
 use crate::commands::prover::awaited::{Requirements, start_when_added};
-use crate::commands::prover::drain::DRAINED;
 use crate::commands::prover::settings::Settings;
 use crate::failure::Outcome;
 use crate::output::Output;
-use coppice_protocol::MachineQuery;
 
 /// The folder in a daemon's home for the inputs of its leases.
 const INPUTS: &str = "inputs";
@@ -73,7 +71,7 @@ pub(super) struct Shift {
 }
 
 impl Shift {
-    /// Succeeds only once it has been stopped, and has no job in hand.
+    /// Succeeds only once it has been stopped or drained, and has no job in hand.
     pub(super) async fn work(
         &self,
         client: &Client,
@@ -141,13 +139,6 @@ impl Shift {
                 ended = Box::pin(daemon.run(stop.shutdown.clone())) => ended,
                 never = watch => match never {},
             };
-            let ended = match ended {
-                Err(DaemonError::NameTaken) if is_drained(client, query).await => {
-                    tracing::info!(%machine, "it was drained");
-                    Ok(())
-                }
-                ended => ended,
-            };
             if ended != Err(DaemonError::NameTaken)
                 || settings.machine.is_some()
                 || stop.shutdown.is_cancelled()
@@ -167,8 +158,4 @@ impl Shift {
             }
         }
     }
-}
-
-async fn is_drained(client: &Client, machine: MachineQuery) -> bool {
-    client.agreed_machine(machine, |view| view.map(|it| it.instance)).await == Ok(Some(DRAINED))
 }
