@@ -93,6 +93,7 @@ The outside cases that they name were scripts for real processes. Commit `388aef
 
 ## Wrong answers
 
+- [Stake that left in parts was locked again, or staked again](leaving-in-parts.md)
 - [`rollup deploy --from N` pins an orphan if the rollup rewinds meanwhile](deploy-during-a-rewind.md)
 - [A provider's error with no envelope shows the URL's key](key-in-a-bare-error.md)
 - [Thieves who lead the honest member ahead raise no alarm of a false sheet](theft-behind-a-member-led-ahead.md)

@@ -9,7 +9,9 @@ A daemon that restarted just after an expiry, within the lifetime of the next of
 
 **Fix.** `session/debts_first.rs` has the rule that was missing: an offer may have a debt's slots only if its lease ends while every debt can still be made good after it.
 Until the first answer gives a debt's last moment, no offer may, so that question is now asked at once. An offer of the debt's own jobs is taken, since its proof serves both.
-If an offer lapses for a debt's sake, the debt's slots are no longer announced, since each lapse is a miss. They are then idle, so the debt is tried at once, and again after each rest.
+If an offer lapses for a debt's sake, the debt's slots are no longer announced, since each lapse is a miss. They are then idle, so the debt gets its last chance at once. If it fails that too, and nobody has proved it, it holds up no further offer.
+
+**Tried first.** A debt kept its slots until its last moment, and was tried after each rest. Under leases of an hour, one job that nobody could prove then idled every daemon that had met it, and two tests of the command line never ended.
 
 **Rejected,** by reasoning alone.
 
@@ -17,8 +19,9 @@ If an offer lapses for a debt's sake, the debt's slots are no longer announced, 
 - To keep a slot for every debt. Any operator's failing job would idle it for five minutes, and the job's own next lease could not come.
 - To stop the long job for the debt. That wastes its work, and its batch may go late, which ends its own time to make good.
 
-**Cost.** One lapsed offer. Where leases are about as long as the time to make good, a job that nobody can prove keeps its slots until its last moment, where it had one more try.
+**Cost.** One lapsed offer. A job that nobody can prove still has one more try, which may come sooner, and then not again at its last moment.
 
-**What remains.** A gateway that hides a debt from the welcome can have a long offer claimed in the second before the first look finds it.
+**What remains.** A machine that fails a job twice though its backend passes the self-test may claim a long job, and is slashed if a rival then proves the first.
+A gateway that hides a debt from the welcome can have a long offer claimed in the second before the first look finds it.
 
 **Tests.** `simulated/debts_first.rs`. The scripts were `long_job_takes_the_debts_slot` and `new_job_overtakes_the_debt`.

@@ -18,25 +18,46 @@ use crate::{Process, Purpose};
 /// A prover checks each proof as soon as it is made, so few wait for that at once.
 const MOST_UNCHECKED: usize = 16;
 
+/// A piece is replaced by any later one that is as quick as this. Leases wait for a test, so a slower one
+/// replaces only a piece that is slower still.
+const QUICK: Duration = Duration::from_secs(10);
+
 /// The calls of a backend's self-test: one of each kind that matters.
 #[derive(Debug, Default)]
 pub(crate) struct SelfTest {
     pieces: Mutex<Pieces>,
-    /// Jobs that gave a proof, each with that proof, until it has been checked.
-    unchecked: Mutex<VecDeque<(wire::Proof, call::Kind)>>,
+    /// Jobs that gave a proof, each with that proof and its time, until it has been checked.
+    unchecked: Mutex<VecDeque<(wire::Proof, Piece)>>,
+}
+
+#[derive(Clone, Debug)]
+struct Piece {
+    call: call::Kind,
+    took: Duration,
 }
 
 #[derive(Clone, Debug, Default)]
 struct Pieces {
     check: Option<call::Kind>,
-    leaf: Option<call::Kind>,
-    merge: Option<call::Kind>,
+    leaf: Option<Piece>,
+    merge: Option<Piece>,
     /// The longest that one has taken, or been given in vain.
     longest: Duration,
 }
 
+impl Pieces {
+    fn offer(&mut self, job: Piece) {
+        let is_leaf = matches!(job.call, call::Kind::ProveLeaf(_));
+        let kept = if is_leaf { &mut self.leaf } else { &mut self.merge };
+        if kept.as_ref().is_none_or(|kept| job.took <= kept.took.max(QUICK)) {
+            self.longest = self.longest.max(job.took);
+            *kept = Some(job);
+        }
+    }
+}
+
 impl SelfTest {
-    /// Keeps the latest call of its kind that succeeded. One that failed is never kept: its input
+    /// Keeps the latest quick call of its kind that succeeded. One that failed is never kept: its input
     /// may be to blame, and then no program could ever pass the test. A job has succeeded only
     /// once its proof has passed its check.
     pub(crate) fn note(&self, call: call::Kind, reply: Option<&reply::Kind>, took: Duration) {
@@ -46,22 +67,17 @@ impl SelfTest {
                 let place = unchecked.iter().position(|(made, _)| made == proof);
                 let job = place.and_then(|place| unchecked.remove(place)).map(|(_, job)| job);
                 let Some(reply::Kind::ProofId(_)) = reply else { return };
-                match job {
-                    Some(call::Kind::ProveLeaf(_)) => pieces.leaf = job,
-                    Some(_) => pieces.merge = job,
-                    None => {}
-                }
-                pieces.check = Some(call);
+                job.into_iter().for_each(|job| pieces.offer(job));
+                (pieces.check, pieces.longest) = (Some(call), pieces.longest.max(took));
             }
             (_, Some(reply::Kind::Proof(bytes))) => {
                 unchecked.truncate(MOST_UNCHECKED - 1);
                 let proof =
                     wire::Proof { task: task_of(&call), bytes: bytes.clone(), inner: Vec::new() };
-                unchecked.push_front((proof, call));
+                unchecked.push_front((proof, Piece { call, took }));
             }
-            _ => return,
+            _ => {}
         }
-        pieces.longest = pieces.longest.max(took);
     }
 
     /// A self-test that hangs is given up after `least_patience` or more, and the next gets longer.
@@ -73,6 +89,7 @@ impl SelfTest {
         cancelled: Cancelled<'_>,
     ) -> Result<(), String> {
         let Pieces { check, leaf, merge, longest } = self.pieces.lock().clone();
+        let [leaf, merge] = [leaf, merge].map(|piece| Some(piece?.call));
         let pieces = match purpose {
             Purpose::Check => [check, None],
             Purpose::Prove => [leaf.or_else(|| first_piece(process)), merge],
@@ -130,4 +147,22 @@ fn first_piece(system: &impl ProofSystem) -> Option<call::Kind> {
     };
     let (task, input, _) = sample.only_leaf(system).ok()?;
     Some(kind(wire::ProveLeaf::new(&task, &input)))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_long_job_is_the_test_only_until_there_is_a_quicker_one() {
+        let test = SelfTest::default();
+        for (seconds, kept) in [(300, 300), (60, 60), (1, 1), (5, 5), (60, 5), (2, 2)] {
+            let (took, bytes) = (Duration::from_secs(seconds), bytes::Bytes::from("proof"));
+            let proof = wire::Proof { task: None, bytes: bytes.clone(), inner: Vec::new() };
+            let leaf = call::Kind::ProveLeaf(wire::ProveLeaf::default());
+            test.note(leaf, Some(&reply::Kind::Proof(bytes.clone())), took);
+            test.note(call::Kind::Check(proof), Some(&reply::Kind::ProofId(bytes)), Duration::ZERO);
+            assert_eq!(test.pieces.lock().leaf.as_ref().unwrap().took.as_secs(), kept);
+        }
+    }
 }

@@ -8,5 +8,6 @@ pub struct Config {
     /// How many jobs to hold at once.
     pub slots: u32,
     /// Stake is topped up to this out of the balance: at the start, and again after a slash.
+    /// It falls by what the owner unbonds.
     pub stake_target: Option<Amount>,
 }

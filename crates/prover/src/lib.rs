@@ -55,6 +55,7 @@ mod retry;
 mod risk_policy;
 mod session;
 mod span;
+mod stake_target;
 mod upkeep;
 
 pub use calibration::calibrate;

@@ -14,13 +14,15 @@ use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::Relaxed};
 use std::time::Duration;
 
 use coppice_client::{Error, Refill, Signer};
-use coppice_market::{Amount, Conditions, ProverView, RefusalCode, Standing};
+use coppice_market::{AccountView, Amount, Conditions, ProverView, RefusalCode, Standing};
 use coppice_proof::{StandIn, SystemName};
+use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
 use crate::retry::until_answered;
+use crate::stake_target::StakeTarget;
 use crate::{Config, Daemon, DaemonError, Executor};
 
 /// How often a prover that is short of its stake target looks for money that was sent to it, and
@@ -45,6 +47,7 @@ pub(crate) struct StakeCap {
 pub(crate) struct Upkeep {
     signer: Signer,
     config: Config,
+    stake_target: Mutex<Option<StakeTarget>>,
     stake_cap: Option<StakeCap>,
     executor: Arc<dyn Executor>,
     /// How many of its slots are to be announced.
@@ -66,7 +69,19 @@ impl Upkeep {
     pub(crate) fn new(signer: Signer, config: Config, executor: Arc<dyn Executor>) -> Self {
         let (doubt, income, neglect, had_name) = Default::default();
         let slots = AtomicU32::new(config.slots);
-        Self { signer, config, stake_cap: None, executor, slots, doubt, income, neglect, had_name }
+        let stake_target = Mutex::new(config.stake_target.map(StakeTarget::new));
+        Self {
+            signer,
+            config,
+            stake_target,
+            stake_cap: None,
+            executor,
+            slots,
+            doubt,
+            income,
+            neglect,
+            had_name,
+        }
     }
 
     pub(crate) fn with_stake_cap(self, stake_cap: Option<StakeCap>) -> Self {
@@ -324,7 +339,21 @@ impl Upkeep {
 
     /// Returns how much stake is still missing.
     async fn top_up(&self) -> Result<Amount, Error> {
-        let Some(target) = self.config.stake_target else { return Ok(Amount::ZERO) };
+        let Some(before) = *self.stake_target.lock() else { return Ok(Amount::ZERO) };
+        let (client, account) = (self.signer.client(), self.signer.account());
+        let amounts = |it: AccountView| (it.stake, it.unbonding);
+        let mut seen = amounts(client.account(account).await?);
+        // One coordinator's word must not starve a prover of its stake.
+        if before.after(seen).present < before.present {
+            seen = client.agreed_account(account, amounts).await?;
+        }
+        let target = self.stake_target.lock().insert(before.after(seen)).present;
+        if target < before.present {
+            tracing::info!(%target, "its owner has unbonded stake, which is not staked again");
+        }
+        if seen.0 >= target {
+            return Ok(Amount::ZERO);
+        }
         let cap = self.stake_cap.as_ref().filter(|cap| !cap.lifted.is_cancelled());
         let most = cap.map_or(target, |cap| cap.most);
         let Refill { staked, shortfall } = self.signer.refill_stake_at_most(target, most).await?;

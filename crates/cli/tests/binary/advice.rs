@@ -14,7 +14,7 @@ fn warnings(user: &User, line: &str) -> String {
 
 #[test]
 fn unbonding_everything_warns_of_machines_in_service_and_a_repeat_says_what_has_happened() {
-    let network = Network::start(1);
+    let network = Network::with_rules(1, &[("unbonding_delay", 3_600_000)]);
     let owner = owner(&network);
     let _daemon = start(&owner, "");
     eventually("it is in", || owner.json("coppice prover status")["prover"]["slots"] == 1);

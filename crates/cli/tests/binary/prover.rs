@@ -43,6 +43,25 @@ fn a_prover_stakes_earns_with_a_hot_key_and_takes_its_money_home() {
 }
 
 #[test]
+fn a_part_of_the_stake_that_leaves_is_neither_locked_nor_staked_again() {
+    let network = Network::with_rules(1, &[("unbonding_delay", 1_000)]);
+    let owner = network.newcomer();
+    let daemon = owner.start("coppice prover run --stake 5000000 --machine gpu-7");
+    eventually("it is announced", || daemon.log().contains("announced"));
+    owner.run("coppice stake unbond 2000000");
+    eventually("it has seen that", || daemon.log().contains("is not staked again"));
+    owner.run("coppice stake withdraw 1000000 --wait");
+    owner.fails("coppice stake unbond 1", BAD_INPUT, "withdraw_first");
+    owner.run("coppice stake withdraw");
+
+    // A drain has it look at its stake once more.
+    owner.run("coppice prover drain gpu-7");
+    eventually("it is drained", || daemon.log().contains("it was drained"));
+    let account = owner.json("coppice stake show");
+    assert_eq!([&account["stake"], &account["balance"]], [3_000_000, 7_000_000]);
+}
+
+#[test]
 fn a_node_and_a_daemon_go_on_though_their_logs_cannot_be_written() {
     let mut network = Network::start(1);
     network.nodes.clear();

@@ -125,7 +125,7 @@ async fn a_daemon_that_comes_back_to_a_debt_and_a_long_offer_makes_good_first() 
 
 #[tokio::test(start_paused = true)]
 async fn a_long_job_is_not_claimed_while_one_that_was_given_back_may_yet_be_proved_by_a_rival() {
-    for fault in [0, 100].map(Duration::from_secs) {
+    for rival_comes_after in [0, 60].map(Duration::from_secs) {
         let scene = Scene::set().await;
         let (machine, _running) = scene.start("prover", &[]);
         machine.is_broken.store(true, Relaxed);
@@ -133,8 +133,8 @@ async fn a_long_job_is_not_claimed_while_one_that_was_given_back_may_yet_be_prov
         scene.until(|it| holds(it, "heron")).await;
         scene.submit("whale", LONG).await;
         scene.until(|it| !it.waiting_bonds.is_empty()).await;
-        sleep(fault).await;
         machine.is_broken.store(false, Relaxed);
+        sleep(rival_comes_after).await;
         let _rival = scene.start("rival", &["whale"]);
         scene.assert_made_good_and_went_on().await;
     }

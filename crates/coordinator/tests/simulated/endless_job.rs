@@ -1,6 +1,7 @@
 //! A daemon whose job goes on for longer than its lease.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::time::Duration;
 
 use async_trait::async_trait;
@@ -10,7 +11,7 @@ use coppice_market::{Amount, Instruction, Registration, Span};
 use coppice_proof::{BatchId, Depth, Digest, StandInSettings, State, SystemName, Work};
 use coppice_protocol::Key;
 use coppice_prover::{Caution, Config, Daemon, DaemonError, Executor, GaveUp, HonestExecutor, Job};
-use coppice_testbed::eventually;
+use coppice_testbed::{FUNDS, eventually};
 use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
 
@@ -140,4 +141,53 @@ async fn a_daemon_proves_a_job_that_takes_a_hundred_times_its_work() {
         record = client.batch(batch).await.unwrap().record;
     }
     assert_eq!(stage.nodes[0].reads.prover(address).await.unwrap().tally.slashed, Amount::ZERO);
+}
+
+/// Each try takes so many hundredths of its lease: the first, and then all others.
+struct Uneven(HonestExecutor, AtomicU32, u32);
+
+#[async_trait]
+impl Executor for Uneven {
+    fn systems(&self) -> Vec<SystemName> {
+        self.0.systems()
+    }
+
+    async fn prove(&self, job: &Job) -> Result<Bytes, GaveUp> {
+        let time =
+            Duration::from(job.assignment().time_allowed) * self.1.swap(self.2, Relaxed) / 100;
+        tokio::select! {
+            biased;
+            () = sleep(time) => self.0.prove(job).await,
+            out_of_time = HonestExecutor::run_out_of_time(job) => Err(out_of_time),
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_long_lease_is_made_good_whether_its_job_is_slow_or_hangs_once() {
+    const MAKE_GOOD: Span = Span::seconds(10);
+    for (first, others) in [(115, 115), (125, 125), (10_000, 50)] {
+        let stage = Stage::new(3, 0, |rules| rules.make_good = MAKE_GOOD).await;
+        let start = async |name: &str, first: u32, others| {
+            let key = Key::from_seed(name.as_bytes());
+            stage.open_account(&key, Instruction::Stake(FUNDS)).await;
+            let stock = HonestExecutor::new(stage.nodes[0].genesis().systems()).inline();
+            let signer = Signer::new(Line::to(&stage, Duration::ZERO).client(), key.clone());
+            let config = Config { slots: 1, stake_target: None };
+            let daemon = Daemon::new(signer, Arc::new(Uneven(stock, first.into(), others)), config);
+            tokio::spawn(daemon.run(CancellationToken::new()));
+            key.address()
+        };
+        let address = start("prover", first, others).await;
+        submit_to(&stage, "heron", (0, 1_000), transactions().bytes().clone()).await;
+        let view = async || stage.nodes[0].reads.prover(address).await.ok();
+        let lease = async || view().await?.assignments.pop().filter(|it| it.expires_at.is_some());
+        let length = Duration::from(eventually("a lease", lease).await.time_allowed);
+        assert!(length >= Duration::from(MAKE_GOOD), "it is too short to show the bug: {length:?}");
+        start("rival", 1, 1).await;
+        sleep(2 * length + Duration::from_secs(15)).await;
+        let view = view().await.unwrap();
+        let open = view.waiting_bonds.len() + view.expired_bonds.len();
+        assert_eq!((view.tally.slashed, open), (Amount::ZERO, 0), "{first}% and then {others}%");
+    }
 }

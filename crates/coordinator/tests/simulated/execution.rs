@@ -44,11 +44,8 @@ impl Executor for Slow {
     }
 }
 
-/// Submits one leaf, and starts a daemon each second, whose executions take so many `seconds`.
-/// Gives the leaf's offers once it is final.
-async fn offers_under(policy: Policy, seconds: &[u64]) -> Vec<LeaseRecord> {
-    let stage = Stage::new(3, 0, |rules| rules.policy = policy).await;
-    let client = || Line::to(&stage, Duration::ZERO).client();
+pub(crate) async fn submit_a_leaf_of_a_program(stage: &Stage) -> BatchId {
+    let client = || Line::to(stage, Duration::ZERO).client();
     let (key, program) = (Key::from_seed(b"heron"), GuestProgram::new("a program".into()));
     let batch = BatchId::new("heron".parse().unwrap(), Sequence(0));
     let mut profile = StandInSettings::new(Work(10_000), Work(500)).profile(Depth::new(0).unwrap());
@@ -60,6 +57,15 @@ async fn offers_under(policy: Policy, seconds: &[u64]) -> Vec<LeaseRecord> {
         .await
         .unwrap();
     stage.submit_as(batch, &key, transactions().bytes().clone()).await.unwrap();
+    batch
+}
+
+/// Submits one leaf, and starts a daemon each second, whose executions take so many `seconds`.
+/// Gives the leaf's offers once it is final.
+async fn offers_under(policy: Policy, seconds: &[u64]) -> Vec<LeaseRecord> {
+    let stage = Stage::new(3, 0, |rules| rules.policy = policy).await;
+    let client = || Line::to(&stage, Duration::ZERO).client();
+    let batch = submit_a_leaf_of_a_program(&stage).await;
 
     for &seconds in seconds {
         let key = Key::from_seed(&seconds.to_le_bytes());

@@ -15,6 +15,7 @@ use tokio::time::{Instant, advance, sleep};
 use tokio_util::sync::CancellationToken;
 
 use crate::daemon::Line;
+use crate::execution::submit_a_leaf_of_a_program;
 use crate::stage::{Stage, transactions};
 
 const SECOND: Duration = Duration::from_secs(1);
@@ -37,6 +38,7 @@ struct Health {
     restarts: usize,
     extra_time: Duration,
     breaks_at: Option<Instant>,
+    executions_hang_until_restarted: bool,
 }
 
 impl Frail {
@@ -79,7 +81,22 @@ impl ProofSystem for Frail {
     fn restart(&self) {
         let mut health = self.1.lock();
         (health.is_broken_until_restarted, health.rejects_until_restarted) = (false, false);
+        health.executions_hang_until_restarted = false;
         health.restarts += 1;
+    }
+    fn sample(&self, _: u16) -> Result<Option<Sample>, CheckError> {
+        let profile = StandInSettings::new(Work(1), Work(1)).profile(Depth::new(0).unwrap());
+        Ok(Some(Sample::plain(profile.settings, transactions())))
+    }
+    fn execute_leaf(&self, _: &Task, _: &LeafInput, stop: Cancelled<'_>) -> Result<(), ProveError> {
+        while self.1.lock().executions_hang_until_restarted {
+            let moment = tokio::spawn(advance(Duration::from_millis(1)));
+            if stop() || futures::executor::block_on(moment).is_err() {
+                return Err(ProveError::Cancelled);
+            }
+        }
+        let is_broken = self.1.lock().broken_until > Some(Instant::now());
+        if is_broken { Err(ProveError::Unable("its device is lost".into())) } else { Ok(()) }
     }
     fn prove_leaf(
         &self,
@@ -113,12 +130,12 @@ impl ProofSystem for Frail {
     }
     fn describe(
         &self,
-        _: &Profile,
-        _: Tree,
-        _: State,
-        _: &Transactions,
+        profile: &Profile,
+        tree: Tree,
+        start: State,
+        sample: &Transactions,
     ) -> Result<Manifest, CheckError> {
-        unreachable!("a prover sees no batch")
+        self.0.describe(profile, tree, start, sample)
     }
     fn check_final(
         &self,
@@ -288,4 +305,43 @@ async fn a_job_larger_than_any_proved_gets_a_new_process_before_it_is_given_back
     let page = reads.attempts(coppice_protocol::AttemptsQuery { job, from: 0 }).await.unwrap();
     let outcome = page.ended[0].outcome;
     assert!(matches!(outcome, coppice_market::LeaseOutcome::Won { .. }), "{outcome:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_self_test_that_outlasts_a_lease_costs_no_bond() {
+    let stage = Stage::new(3, 0, |rules| rules.make_good = Rules::default().make_good).await;
+    let key = stage.hire("prover", 2).await;
+    submit(&stage, "heron").await;
+    assert_eq!(stage.lease_offers(&key).await.len(), 1);
+    start_daemon(&stage, &key, Health { is_starting: true, ..Health::default() });
+    sleep(600 * SECOND).await;
+    let tally = stage.nodes[0].reads.prover(key.address()).await.unwrap().tally;
+    assert_eq!((tally.won, tally.slashed.0), (1, 0));
+}
+
+/// The only daemon proves a sound leaf of a program, though its backend has a `fault`, and never blames it.
+async fn proves_a_program_despite(fault: impl FnOnce(&mut Health)) {
+    let (stage, key) = (Stage::new(3, 0, |_| {}).await, Key::from_seed(b"prover"));
+    stage.open_account(&key, Instruction::Stake(FUNDS)).await;
+    fault(&mut start_daemon(&stage, &key, Health::default()).0.1.lock());
+    let batch = submit_a_leaf_of_a_program(&stage).await;
+    for _ in 0..600 {
+        let record = stage.nodes[0].reads.batch(batch).await.unwrap().record;
+        assert_eq!(record.failing, None);
+        if record.finality.is_some() {
+            return;
+        }
+        sleep(SECOND).await;
+    }
+    panic!("the batch is not final");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_backend_that_fails_every_execution_blames_no_program() {
+    proves_a_program_despite(|it| it.broken_until = Some(Instant::now() + 120 * SECOND)).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_backend_whose_executions_hang_is_replaced() {
+    proves_a_program_despite(|it| it.executions_hang_until_restarted = true).await;
 }

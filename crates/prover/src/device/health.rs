@@ -52,6 +52,7 @@ pub(crate) struct Try {
     /// The most jobs that ran at once meanwhile, with itself.
     pub(super) at_once: usize,
     pub(super) began_at: Instant,
+    pub(super) has_jumped_the_queue: bool,
 }
 
 /// What is done to a backend as soon as it is idle.
@@ -106,6 +107,8 @@ pub(super) struct Health {
     restarts: Option<(usize, Instant)>,
     /// Whether a proof has called the latest of those off. A job that fails twice may then have it.
     has_spare_restart: bool,
+    /// When a long execution was first cancelled, if the backend has answered no job since.
+    silent_since: Option<Instant>,
 }
 
 impl Health {
@@ -181,6 +184,7 @@ impl Health {
     pub(super) fn proved(&mut self, proof: Try) -> Option<usize> {
         let Try { request, process, at_once, .. } = proof;
         (self.has_failed_last, self.rests) = (false, 0);
+        self.answered();
         let most = &mut self.proved[place(&request)];
         *most = Some(request.work).max(*most);
         self.process = self.process.max(Some((process, at_once)));
@@ -209,8 +213,8 @@ impl Health {
             self.rest_if_unproven(&request, now);
         }
         let may_retry = !self.is_likely_to_fail(&request);
-        let may_restart = self.restarts.is_none_or(|(_, due_at)| due_at <= now)
-            || self.has_spare_restart && may_retry && is_repeated;
+        let may_restart =
+            self.is_restart_due(now) || self.has_spare_restart && may_retry && is_repeated;
         if is_alone_on_new_process || at_once == 1 && is_repeated && !may_restart {
             let is_news = !request.is_execution && remember(&mut self.tested, request.job.batch);
             if is_news {
@@ -219,15 +223,48 @@ impl Health {
             let may_retry = is_news || self.restart_for_sound_job(failure);
             return Diagnosis { may_retry, is_crowded: is_news.then_some(false) };
         }
-        if self.remedy.is_none() && may_restart {
+        // A restart waits for the other jobs, and bars new turns meanwhile. No operator's program may cause that.
+        if request.is_execution && at_once > 1 {
+            return Diagnosis { may_retry, is_crowded: None };
+        }
+        if may_restart {
+            self.restart(process, now);
+        }
+        let is_untried = at_once > 1 && may_retry && self.process < Some((process, at_once));
+        let is_crowded = is_untried && *self.maybe_crowded.get_or_insert(process) != process;
+        Diagnosis { may_retry, is_crowded: is_crowded.then_some(true) }
+    }
+
+    pub(super) fn answered(&mut self) {
+        self.silent_since = None;
+    }
+
+    /// A long `execution` is cancelled. One may be its program's fault, but if the next is too, all may hang.
+    pub(super) fn cut_short(&mut self, execution: &Try, now: Instant) {
+        if *self.silent_since.get_or_insert(now) <= execution.began_at && self.is_restart_due(now) {
+            self.restart(execution.process, now);
+            self.silent_since = None;
+        }
+    }
+
+    /// Whether only a restart can help a sound job that has failed here.
+    pub(super) fn awaits_restart_for(&self, request: &Request) -> bool {
+        let process = self.failures.get(&request.job).map(|it| it.latest.process);
+        request.is_sound
+            && process.is_some_and(|process| self.remedy == Some(Remedy::Restart { process }))
+    }
+
+    fn is_restart_due(&self, now: Instant) -> bool {
+        self.restarts.is_none_or(|(_, due_at)| due_at <= now)
+    }
+
+    fn restart(&mut self, process: u64, now: Instant) {
+        if self.remedy.is_none() {
             self.has_spare_restart = false;
             let count = self.restarts.map_or(0, |(count, _)| count);
             self.restarts = Some((count + 1, now + pause(count)));
             self.remedy = Some(Remedy::Restart { process });
         }
-        let is_untried = at_once > 1 && may_retry && self.process < Some((process, at_once));
-        let is_crowded = is_untried && *self.maybe_crowded.get_or_insert(process) != process;
-        Diagnosis { may_retry, is_crowded: is_crowded.then_some(true) }
     }
 
     /// A job that is known to be sound is given up only on a process that has had no other.

@@ -6,7 +6,8 @@
 //! A device has a `processor` for the host, and one for each GPU. `placement` chooses among them. For each,
 //! `health` says what follows a failure, and `slots` how many turns there may be at once.
 //!
-//! A backend is restarted or tested only while it has no job, so neither fails one.
+//! A backend is restarted or tested only while it has no job, so neither fails one. But a bond comes first.
+//! An execution has none, and never holds up a proof. A job that is [pressed](Ticket::press) waits only for a slot.
 
 mod health;
 mod placement;
@@ -15,6 +16,7 @@ mod slots;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use coppice_proof::{JobId, ProofSystem, SystemName};
@@ -22,7 +24,7 @@ use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::{Instant, timeout};
 
-use self::health::Health;
+use self::health::{Health, Remedy};
 pub(crate) use self::health::{Request, Try};
 use self::processor::{Backend, Processor};
 use self::slots::Slots;
@@ -57,6 +59,14 @@ pub(crate) struct Ticket {
     number: u64,
     system: SystemName,
     request: Request,
+    is_pressed: Arc<AtomicBool>,
+}
+
+impl Ticket {
+    /// Says that any further wait would cost the job's bond. It then jumps the queue, if it gets no turn.
+    pub(crate) fn press(&self) {
+        self.is_pressed.store(true, Relaxed);
+    }
 }
 
 /// One slot of the device, until this is dropped.
@@ -106,7 +116,7 @@ impl Device {
         let mut state = self.state.lock();
         state.install(&system);
         state.issued += 1;
-        Ticket { number: state.issued, system: system.name(), request }
+        Ticket { number: state.issued, system: system.name(), request, is_pressed: Arc::default() }
     }
 
     /// Whether the job is larger than any proved, and has failed with a processor to itself.
@@ -195,6 +205,42 @@ impl Turn {
         was_held_up
     }
 
+    /// Whether it began only since its job is pressed, so that a failure says nothing.
+    pub(crate) fn has_jumped_the_queue(&self) -> bool {
+        self.so_far().has_jumped_the_queue
+    }
+
+    /// Its execution has had an answer, of whatever kind.
+    pub(crate) fn executed(&self) {
+        self.on_processor(|it, _| it.backend(&self.ticket).health.answered());
+    }
+
+    /// Its execution has run for long, and is cancelled. Proofs beside it show by themselves whether all hangs.
+    pub(crate) fn cut_short(&self) {
+        self.on_processor(|it, execution| {
+            if it.running.values().all(|it| it.so_far.request.is_execution) {
+                it.backend(&self.ticket).health.cut_short(&execution, Instant::now());
+            }
+        });
+    }
+
+    /// Has its backend tested, since that has failed at sound work.
+    pub(crate) fn doubt(&self) {
+        self.on_processor(|it, _| {
+            it.backend(&self.ticket).health.remedy.get_or_insert(Remedy::SelfTest);
+        });
+    }
+
+    /// Whether its backend is to be restarted or tested once it is idle.
+    pub(crate) fn awaits_remedy(&self) -> bool {
+        self.on_processor(|it, _| it.backend(&self.ticket).health.remedy.is_some())
+    }
+
+    fn on_processor<T>(&self, change: impl FnOnce(&mut Processor, Try) -> T) -> T {
+        let so_far = self.so_far();
+        change(&mut self.device.state.lock().processors[so_far.processor], so_far)
+    }
+
     /// See [`Device::failed`].
     pub(crate) fn failed(&self) -> bool {
         self.device.failed(&self.ticket, self.so_far())
@@ -245,17 +291,30 @@ impl State {
             return false;
         }
         let older = self.waiting.range(..ticket.number).map(|(_, it)| it);
+        let older = older.filter(|it| ticket.request.is_execution || !it.request.is_execution);
         let executed = |job| self.executions.iter().find(|it| it.0 == job).map(|it| it.1);
-        let Some(index) = placement::place(&self.processors, older, ticket, executed) else {
-            return false;
-        };
+        let place = placement::place(&self.processors, older, ticket, executed);
+        let Some(index) = place.or_else(|| self.jump_the_queue(ticket)) else { return false };
         self.waiting.remove(&ticket.number);
-        self.processors[index].begin(ticket, index);
+        self.processors[index].begin(ticket, index, place.is_none());
         if ticket.request.is_execution {
             self.executions.truncate(MOST_EXECUTIONS - 1);
             self.executions.push_front((ticket.request.job, index));
         }
         true
+    }
+
+    /// Where a pressed job runs, though its backend waits to be mended or is being tested. A sound job that
+    /// the process has failed has that replaced first: the jobs that this fails have more time.
+    fn jump_the_queue(&mut self, ticket: &Ticket) -> Option<usize> {
+        let is_pressed = ticket.is_pressed.load(Relaxed);
+        let index = is_pressed.then(|| placement::any_slot(&self.processors, ticket))??;
+        let processor = &mut self.processors[index];
+        if processor.backend(ticket).health.awaits_restart_for(&ticket.request) {
+            processor.mend(ticket.system);
+            return None;
+        }
+        Some(index)
     }
 }
 

@@ -58,6 +58,17 @@ fn candidates(processors: &[Processor], ticket: &Ticket, now: Instant) -> Vec<us
     fit.into_iter().filter(|it| Some(it.0) == best).map(|it| it.1).collect()
 }
 
+/// The likeliest processor to prove the job, of those that have a slot for it at all.
+pub(super) fn any_slot(processors: &[Processor], ticket: &Ticket) -> Option<usize> {
+    let has_slot = |it: &Processor| it.running.len() < it.slots.configured();
+    let free = backends(processors, ticket).filter(|&(index, _)| has_slot(&processors[index]));
+    let (index, _) = free.min_by_key(|&(index, Backend { system, health })| {
+        let has_failed = health.failed_at(ticket.request.job).is_some();
+        (system.outage().is_some(), has_failed, processors[index].running.len())
+    })?;
+    Some(index)
+}
+
 /// Where the `ticket` may start now. Each of the `older` that wait keeps one processor for itself.
 /// Where a leaf was `executed`, its backend need not run it again.
 pub(super) fn place<'a>(

@@ -31,7 +31,7 @@ pub(super) struct Backend {
 pub(super) struct Running {
     system: SystemName,
     pub(super) so_far: Try,
-    /// How many jobs may run at once until it ends.
+    /// How many jobs may run at once until it ends. An execution has no say over proofs.
     most_at_once: usize,
 }
 
@@ -73,11 +73,15 @@ impl Processor {
     }
 
     pub(super) fn has_room_for(&self, ticket: &Ticket) -> bool {
-        self.running.len() < self.limit([ticket])
+        let own = self.backends[&ticket.system].most_at_once(&ticket.request);
+        let has_say =
+            |it: &&Running| ticket.request.is_execution || !it.so_far.request.is_execution;
+        let others = self.running.values().filter(has_say).map(|it| it.most_at_once);
+        self.running.len() < others.fold(own.min(self.slots.limit()), usize::min)
     }
 
     /// Starts a try. This is the processor of that `index`.
-    pub(super) fn begin(&mut self, ticket: &Ticket, index: usize) {
+    pub(super) fn begin(&mut self, ticket: &Ticket, index: usize, has_jumped_the_queue: bool) {
         let at_once = self.running.len() + 1;
         for Running { so_far, .. } in self.running.values_mut() {
             so_far.at_once = so_far.at_once.max(at_once);
@@ -85,16 +89,26 @@ impl Processor {
         let (backend, request) = (self.backend(ticket), ticket.request);
         let (process, most_at_once) = (backend.system.starts(), backend.most_at_once(&request));
         let (is_first, began_at) = (backend.health.begin(process), Instant::now());
-        let so_far = Try { request, processor: index, process, is_first, at_once, began_at };
+        let so_far = Try {
+            request,
+            processor: index,
+            process,
+            is_first,
+            at_once,
+            began_at,
+            has_jumped_the_queue,
+        };
         self.running.insert(ticket.number, Running { system: ticket.system, so_far, most_at_once });
     }
 
     pub(super) fn mend_if_idle(&mut self, name: SystemName) {
-        let is_idle = self.running.values().all(|it| it.system != name);
-        let Some(Backend { system, health }) = self.backends.get_mut(&name).filter(|_| is_idle)
-        else {
-            return;
-        };
+        if self.running.values().all(|it| it.system != name) {
+            self.mend(name);
+        }
+    }
+
+    pub(super) fn mend(&mut self, name: SystemName) {
+        let Some(Backend { system, health }) = self.backends.get_mut(&name) else { return };
         match health.remedy.take() {
             Some(Remedy::Restart { process }) if process == system.starts() => system.restart(),
             Some(Remedy::SelfTest) => system.doubt(),

@@ -41,6 +41,10 @@ impl Slots {
         self.limit
     }
 
+    pub(super) fn configured(&self) -> usize {
+        self.configured
+    }
+
     /// A job has failed since so many ran `at_once`.
     pub(super) fn crowded(&mut self, at_once: usize, now: Instant) {
         self.lower(at_once, at_once - at_once.div_ceil(4), "fail", now);

@@ -18,7 +18,7 @@ pub(crate) struct Terms {
     pub(crate) taken_at: Instant,
     /// Set if the lease has been given back, and is now to be made good.
     pub(crate) retry: Option<Retry>,
-    /// How many retries under the lease have run out of time.
+    /// How many tries under the lease have run out of time.
     pub(crate) overruns: u32,
 }
 

@@ -2,7 +2,8 @@
 //!
 //! The market counts no slot for a debt, and a debt that waits for a rival's proof uses none. So an offer
 //! may have those slots, but only if its lease ends while every debt can still be made good after it.
-//! A debt that has cost an offer has its slots taken off the market, since each lapse is a miss.
+//! A debt that has cost an offer has its slots taken off the market, since each lapse is a miss, and gets its
+//! last chance at once. If it fails that too, it holds up no offer, or one bad job would idle every machine that met it.
 
 use std::time::Duration;
 
@@ -39,6 +40,7 @@ impl Session<'_> {
         self.debts.values().filter(|debt| {
             debt.last_moment.is_none_or(|at| at > Instant::now())
                 && debt.proof.is_none()
+                && !debt.seems_unprovable()
                 && !self.proving.contains_key(&debt.assignment.lease)
         })
     }

@@ -5,7 +5,7 @@
 //! | has expired | at once |
 //! | was given back | once another machine has proved the job, since only that costs the bond, and again after each failure |
 //! | was given back, and its time to make good is ending | once, since another machine may yet prove the job |
-//! | was given back, and keeps its slots from the market (see `debts_first`) | at once, and again after each failure |
+//! | was given back, and keeps its slots from the market (see `debts_first`) | once, at once |
 //! | is owed in any way when the daemon is stopped | once more, before the daemon leaves |
 //!
 //! So a job that nobody can prove takes one more try, and short leases use its slot meanwhile. That another
@@ -44,6 +44,8 @@ pub(super) struct Debt {
     pub(super) last_moment: Option<Instant>,
     /// Whether no offer may have its slots, however short.
     pub(super) keeps_slots: bool,
+    /// Whether another machine has proved its job.
+    is_proved: bool,
     /// There is always one question on its way.
     question: Option<AbortHandle>,
     pause: Duration,
@@ -65,9 +67,15 @@ pub(super) struct Debt {
 }
 
 impl Debt {
-    /// How long before its last moment a try must be due: a lease's length, and the pause before it is seen to be.
+    /// Whether it has failed its last chance too, and nobody has proved it. Any operator can submit such jobs.
+    pub(super) fn seems_unprovable(&self) -> bool {
+        self.retry == Some(Retry::LastChance) && !self.is_proved
+    }
+
+    /// How long before its last moment a try must be due: the time that it may take, and the pause before it is seen to be.
     pub(super) fn time_needed(&self) -> Duration {
-        Duration::from(self.assignment.time_allowed).saturating_add(LONGEST_PAUSE)
+        let time = Duration::from(self.assignment.time_allowed);
+        time.saturating_mul(1 << self.overruns.min(16)).saturating_add(LONGEST_PAUSE)
     }
 }
 
@@ -81,12 +89,13 @@ impl Session<'_> {
     pub(super) fn may_owe(&mut self, span: &HeldSpan, cause: Option<FailureCause>) {
         let (assignment, progress) = (span.assignment(), span.take_progress());
         if let Some(debt) = self.debts.get_mut(&assignment.lease) {
-            let is_overrun = debt.retry.is_some() && cause == Some(FailureCause::OutOfTime);
-            debt.overruns += u32::from(is_overrun);
             debt.rest = (2 * debt.rest).clamp(4 * SHORTEST_PAUSE, LONGEST_REST);
             debt.rests_until = Instant::now() + debt.rest;
         }
         self.follow(assignment.clone(), false);
+        if let Some(debt) = self.debts.get_mut(&assignment.lease) {
+            debt.overruns += u32::from(cause == Some(FailureCause::OutOfTime));
+        }
         let kept = self.debts.values().flat_map(|debt| &debt.progress).chain([&progress]);
         if kept.map(Progress::bytes).sum::<usize>() <= MOST_PROGRESS_BYTES {
             self.debts.entry(assignment.lease).and_modify(|debt| debt.progress = Some(progress));
@@ -115,6 +124,7 @@ impl Session<'_> {
                 assignment,
                 last_moment: None,
                 keeps_slots: false,
+                is_proved: false,
                 question: None,
                 pause: Duration::ZERO,
                 rests_until: Instant::now(),
@@ -177,7 +187,7 @@ impl Session<'_> {
         }
         let time_left = make_good_until.filter(|&it| it > lease_time).map(|it| it - lease_time);
         let left = Duration::from(time_left.unwrap_or_default()).min(LONGEST_DEBT);
-        debt.last_moment = Some(Instant::now() + left);
+        (debt.last_moment, debt.is_proved) = (Some(Instant::now() + left), is_proved);
         let is_idle = !self.book.is_in_progress(lease);
         if is_leaving {
             // A lease that was given up with no report stays open until its expiry, for the next run.
@@ -188,14 +198,15 @@ impl Session<'_> {
         let is_due =
             if is_leaving { debt.holds_up_stop } else { debt.rests_until <= Instant::now() };
         if time_left.is_some() && is_idle && is_due {
-            let is_last_chance = left <= debt.time_needed() && debt.retry.is_none();
+            let is_last_chance =
+                (debt.keeps_slots || left <= debt.time_needed()) && debt.retry.is_none();
             debt.assignment.expires_at = term.map(|term| term.expires_at);
             match phase {
                 OpenPhase::Expired => self.make_good(lease, None),
                 OpenPhase::GivenBack if is_proved => {
                     self.make_good(lease, Some(Retry::ProvedElsewhere))
                 }
-                OpenPhase::GivenBack if is_leaving || is_last_chance || debt.keeps_slots => {
+                OpenPhase::GivenBack if is_leaving || is_last_chance => {
                     self.make_good(lease, Some(Retry::LastChance))
                 }
                 _ => {}

@@ -35,7 +35,10 @@ pub(crate) async fn run(Arguments { amount, order }: Arguments, output: Output) 
     if !was_given && !order.is_repeat() {
         mind_the_machines(&signer).await?;
     }
-    let done = format!("Unbonding {amount}. After the delay, run `coppice stake withdraw`.");
+    let mut done = format!("Unbonding {amount}. After the delay, run `coppice stake withdraw`.");
+    if !order.is_repeat() {
+        done += &mind_earlier_parts(&signer, amount).await?;
+    }
     let unbond = Instruction::Unbond(amount);
     let answer = match was_given {
         true => order.conclude(&signer, unbond, &done, output).await,
@@ -46,6 +49,23 @@ pub(crate) async fn run(Arguments { amount, order }: Arguments, output: Output) 
             Err(explain(failure, &signer).await)
         }
         answer => answer,
+    }
+}
+
+/// An account has one delay, which each unbonding begins again. Gives what to say of that.
+async fn mind_earlier_parts(signer: &Signer, amount: Amount) -> Outcome<String> {
+    let client = signer.client().trusting_one();
+    let (time, account) = (client.market().await?.time, client.account(signer.account()).await?);
+    let earlier = account.unbonding;
+    if earlier == Amount::ZERO || amount > account.stake.saturating_sub(account.bonded) {
+        Ok(String::new())
+    } else if account.withdrawable_at <= time {
+        let advice = format!(
+            "{earlier} is ready, and would be locked again; run `coppice stake withdraw` first"
+        );
+        Err(Failure::bad_input("withdraw_first", advice))
+    } else {
+        Ok(format!(" The delay begins again for the {earlier} that was already unbonding."))
     }
 }
 

@@ -1,5 +1,6 @@
 //! A device gets its work done on a card that leaks, breaks or lacks room, and bad jobs cost it little.
 
+mod bonds_first;
 mod gpus;
 
 use bytes::Bytes;
