@@ -52,3 +52,5 @@ Each change to an existing test, judge or scenario since release 0.4.0 has a row
 | `28c72c36` | `a_sole_member_needs_its_operator_after_a_reboot_and_for_a_copy_of_its_data` plays a reboot by replacing the anchor's file, and not by deleting the seal | Nothing. No assertion changed | A missing seal now means a copy. Both break the stamp, as a reboot does | not yet read |
 | `4c68ce58` | The watcher's table of words: members far ahead of a current Ethereum node, with nobody vouching, must raise `unseen`. Before, they had to raise nothing | An alarm where there was none. The old row's silence is still required of a node that may lag | That row was the bug | not yet read |
 | `d1914d04` | The simulator's `loose_proofs_hold_a_block_up…`: an outage adds 0.1 to 0.5 s, where it had to add over 0.5 s | A model in which an outage costs a block less than before. It now fails if that costs more | It asserted the wait on the connection that tight bytes shared with all proofs. With their own lane an outage adds 0.24 s | not yet read |
+| with the fix for [a late GPU](bugs/daemon-starts-before-its-gpu.md) | `a_daemon_that_is_told_to_use_gpus_and_finds_none_says_why` wanted status 2 from `prover run`. It now wants the same reason in the log, and work once the driver is there. It wants status 2 and the reason from `prover init` | A daemon that exits for lack of a GPU | That exit was the bug | not yet read |
+| with the fix for [leaving in parts](bugs/leaving-in-parts.md) | `unbonding_everything_warns_of_machines_in_service_and_a_repeat_says_what_has_happened` has a delay of an hour, not 2 s | Nothing. No assertion changed | On a slow machine its first part would be ready, and its second unbonding rightly refused | not yet read |

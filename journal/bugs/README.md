@@ -93,6 +93,7 @@ The outside cases that they name were scripts for real processes. Commit `388aef
 
 ## Wrong answers
 
+- [Stake that left in parts was locked again, or staked again](leaving-in-parts.md)
 - [`rollup deploy --from N` pins an orphan if the rollup rewinds meanwhile](deploy-during-a-rewind.md)
 - [A provider's error with no envelope shows the URL's key](key-in-a-bare-error.md)
 - [Thieves who lead the honest member ahead raise no alarm of a false sheet](theft-behind-a-member-led-ahead.md)
@@ -399,7 +400,9 @@ The outside cases that they name were scripts for real processes. Commit `388aef
 
 ## Slashes
 
-- [A daemon claims a long job while it owes a short one](long-job-takes-the-debt-s-slot.md)
+- [A daemon claimed a long job while it owed a short one](long-job-takes-the-debt-s-slot.md)
+- [A drained daemon went back to work](drained-daemon-works-on.md)
+- [A daemon that started before its GPU stayed down](daemon-starts-before-its-gpu.md)
 - [A self-test repeats a long leaf while a short lease runs out](self-test-outlasts-the-lease.md)
 - [A daemon cancels a slow job twice, and is slashed, though it had twice the time that it needed](slow-job-is-cut-until-slashed.md)
 - [One rollup's program runs out of memory, and a daemon is slashed for another's span](hungry-program-starves-a-span.md)
