@@ -44,13 +44,37 @@ Each change to an existing test, judge or scenario since release 0.4.0 has a row
 | `54d3fcdd` | The planted bug `staller-is-forgotten` | Nothing more. It names the seeds from 60000000 | Those from 0 do not check stakes, and missed it | as strict |
 | `c6ba3c29` | The upgrade's `lone` case: the change under way is a replacement, and no longer an addition | Nothing. The refusal, the cancellation and the serial are checked as before | A sole member of 0.4 cannot grow | as strict |
 | `c6ba3c29` | The upgrade's `doubts` and `older` cases name `--system stand-in` | Nothing. No assertion changed | 0.4 has another default proof system | as strict |
-| `c6ba3c29` | The upgrade's `moved` case: none serves, all know a leader, and two report a fork under the previous release. Before, all three served under it | A previous release that cannot find the movers, which is the case's point: the leader may stay on the latest release and call the other two itself | 0.4 rightly reports a fork, so the old check was wrong. To be as strict, then stop any node still on the latest release, and require a leader that runs the previous one | weaker: put it back. `e9717e98` does as the reader advised, and has not been read itself |
-| `3cd2e2b1`, `c1de5dc8` | The mutant `lacks-the-latest-sheet` | Tests that miss a market which only lacks the sheet. The mutant now also lets one serve whose sheet differs while its pending sheet is unsure, so it may be caught for that alone | The old line is gone. `3cd2e2b1` planted the old bug exactly, but its text occurs twice. At the new place, give `None` only for `ChainComparison::Ahead`, and else `judge(false).await` | weaker: put it back. `e9717e98` does as the reader advised, and has not been read itself |
+| `c6ba3c29` | The upgrade's `moved` case: none serves, all know a leader, and two report a fork under the previous release. Before, all three served under it | A previous release that cannot find the movers, which is the case's point: the leader may stay on the latest release and call the other two itself | 0.4 rightly reports a fork, so the old check was wrong. To be as strict, then stop any node still on the latest release, and require a leader that runs the previous one | as strict since `e9717e98`, which does that. It was weaker before |
+| `3cd2e2b1`, `c1de5dc8` | The mutant `lacks-the-latest-sheet` | Tests that miss a market which only lacks the sheet. The mutant now also lets one serve whose sheet differs while its pending sheet is unsure, so it may be caught for that alone | The old line is gone. `3cd2e2b1` planted the old bug exactly, but its text occurs twice. At the new place, give `None` only for `ChainComparison::Ahead`, and else `judge(false).await` | as strict since `e9717e98`, which does that. It was weaker before |
+| `e9717e98` | The upgrade's `bridged` case has leaves of 1 s, not 6, and does not wait for its submission to end | A submission that fails there is made again. The daemon must still be paused while it holds a span | A span could be proved before its command had ended | weaker, with a real reason. To be as strict, check the status of each submission that ends |
 | `72de30ca` | `a_burst_on_thin_lines_causes_no_election…`, whose seed, load and limits are unchanged | Nothing new, but its pass is luck: one seed in four has an election, with or without doubts | The product's change stands on its own, but only deals the run anew and fixes no election. The known issues say so. A failing seed, marked as expected to fail, is still owed | as strict |
-| `87ed0dc1` | The simulated target is loaded for 280 s, all of its outage, and not for 200 s | The load is heavier, but the test of `giant` is expected to fail, so the change keeps it green | At 200 s it had stopped failing. At 280 s `coppice sim` has 56% of `giant` on time. The test itself was not run again | not read yet |
-| `b5fb1b15` | The judge keeps a job's story while a claim of it has had no answer, even once the ledger shows a slash or a reward | The repeat of a claim that was first sent before the job's proof, which it let through already unless 20 s had passed. No rule changed | In `a_backlog_does_not_break_the_target_s_spans_up` a lease was granted at 39 s, its prover was cut off before the answer, and a rival won at 55 s. At 141 s the repeated claim got the old lease, with its expiry at 73 s, and was called `never_redone` | not yet read |
-| `28c72c36` | `a_sole_member_needs_its_operator_after_a_reboot_and_for_a_copy_of_its_data` plays a reboot by replacing the anchor's file, and not by deleting the seal | Nothing. No assertion changed | A missing seal now means a copy. Both break the stamp, as a reboot does | not yet read |
-| `4c68ce58` | The watcher's table of words: members far ahead of a current Ethereum node, with nobody vouching, must raise `unseen`. Before, they had to raise nothing | An alarm where there was none. The old row's silence is still required of a node that may lag | That row was the bug | not yet read |
-| `d1914d04` | The simulator's `loose_proofs_hold_a_block_up…`: an outage adds 0.1 to 0.5 s, where it had to add over 0.5 s | A model in which an outage costs a block less than before. It now fails if that costs more | It asserted the wait on the connection that tight bytes shared with all proofs. With their own lane an outage adds 0.24 s | not yet read |
-| with the fix for [a late GPU](bugs/daemon-starts-before-its-gpu.md) | `a_daemon_that_is_told_to_use_gpus_and_finds_none_says_why` wanted status 2 from `prover run`. It now wants the same reason in the log, and work once the driver is there. It wants status 2 and the reason from `prover init` | A daemon that exits for lack of a GPU | That exit was the bug | not yet read |
-| with the fix for [leaving in parts](bugs/leaving-in-parts.md) | `unbonding_everything_warns_of_machines_in_service_and_a_repeat_says_what_has_happened` has a delay of an hour, not 2 s | Nothing. No assertion changed | On a slow machine its first part would be ready, and its second unbonding rightly refused | not yet read |
+| `87ed0dc1` `b5db8d4e` | The simulated target is loaded for 280 s, all of its outage, and not for 200 s. The test of `giant` is then no longer expected to fail | Nothing more. `giant` must have 99% on time under the longer load | At 200 s that test had stopped failing, while at 280 s only 56% were on time. The marker went with the fix for rows | stricter |
+| `b5fb1b15` | The judge keeps a job's story while a claim of it has had no answer, even once the ledger shows a slash or a reward | The repeat of a claim that was first sent before the job's proof, which it let through already unless 20 s had passed. No rule changed | In `a_backlog_does_not_break_the_target_s_spans_up` a lease was granted at 39 s, its prover was cut off before the answer, and a rival won at 55 s. At 141 s the repeated claim got the old lease, with its expiry at 73 s, and was called `never_redone` | as strict: the check was wrong. Only a lease that the ledger has paid or slashed is affected, and `fair_slashes` now holds the repeat's expiry against the slash. The judge has no test of this |
+| `28c72c36` | `a_sole_member_needs_its_operator_after_a_reboot_and_for_a_copy_of_its_data` plays a reboot by replacing the anchor's file, and not by deleting the seal | Nothing. No assertion changed | A missing seal now means a copy. Both break the stamp, as a reboot does | as strict. A new test has the missing seal |
+| `4c68ce58` | The watcher's table of words: members far ahead of a current Ethereum node, with nobody vouching, must raise `unseen`. Before, they had to raise nothing | A watcher that never finds that its node may lag, and so raises a false alarm. The old row's silence is checked only with `may_lag` set by the test. Three new rows are stricter | That row was the bug | weaker, with a real reason. To be as strict, get the silence from `Watcher::step`, with an old latest block and with a sheet that is posted meanwhile |
+| `d1914d04` | The simulator's `loose_proofs_hold_a_block_up…`: an outage adds 0.1 to 0.5 s, where it had to add over 0.5 s | A model in which an outage costs a block less than before. It now fails if that costs more | It asserted the wait on the connection that tight bytes shared with all proofs. With their own lane an outage adds 0.24 s | as strict: it has two bounds, and fails with the shared lane |
+| `7b814249` | `a_daemon_that_is_told_to_use_gpus_and_finds_none_says_why` wanted status 2 from `prover run`. It now wants the same reason in the log, and work once the driver is there. It wants status 2 and the reason from `prover init` | A daemon that keeps running with no GPU. Status 2 is still required of `--gpus` with no backend | [That exit was the bug](bugs/daemon-starts-before-its-gpu.md) | as strict |
+| `eb4c8af1` | `unbonding_everything_warns_of_machines_in_service_and_a_repeat_says_what_has_happened` has a delay of an hour, not 2 s | Nothing. No assertion changed | On a slow machine its first part would be ready, and its second unbonding rightly refused, which [a new test](bugs/leaving-in-parts.md) checks | as strict |
+| `763775eb` | `in_a_late_batch_only_a_lease_on_a_proved_job_gets_time_to_make_good` is deleted | Nothing that is left. It tested the step `lease_states` of the migration from 0.3.0. The market's own rule has `a_lease_of_a_late_batch_has_its_whole_term_and_no_more` and `a_batch_that_goes_late_for_another_job_takes_no_time_from_a_proved_one` | That step went in the same commit, since 0.4.0 runs it | as strict |
+| `02304f0a` | The testbed runs at most 36 founders at once in one process | Clusters that fail when over a hundred nodes share one disk. No test's own limit, load or assertion changed | Three tests failed once, and [the cause is inferred](bugs/tests-on-a-slow-disk.md): their messages were lost, and the third never failed again. The contention was no planned fault | weaker, with a real reason. But that no batch is accepted with syncs of 1.7 s has no test and no known issue. To be as strict, stage slow syncs on purpose, with two of five dead |
+| `02304f0a` | `a_node_left_alone_fails_its_reads_and_ends_its_streams` repeats its call for a stream | A ready leader that refuses a stream, with any error, for up to two minutes. The survivor may by then be a follower, which is the easier case | A slow sync took the node out of service before the test's own fault | weaker, with a real reason. To be as strict, repeat only on `unavailable`, and choose the leader anew at each try |
+| `2e646b93` | The simulator's model gives tight blobs their own lane, and vets them in groups of 6 MiB, not 16 | Every simulated block waits less. The figures of `[pushes]` are still those that were fitted with a shared lane | The product has both changes | weaker, with a real reason. To be as strict, fit the figures again on separate machines |
+| `d8bc0d45` | The drills' operator has several batches on their way through the SDK | Nothing that was checked. But any error of a batch behind another is left out of the history, and the batch is sent again, so no drill sees a false refusal of one | The SDK now sends batches side by side | as strict |
+| `bea5c3da` | `a_rollup_that_is_behind_has_a_batch_accepted_every_three_round_trips`, which is new | 180 round trips for 60 batches, not 140 | The first limit was [a wrong guess](side-by-side.md). It takes 2.6 for each, and took 7.3 before the fix | weaker, with a real reason. A limit of 165 would be closer |
+| `bea5c3da` | `they_are_paid_once_whenever_the_leader_or_the_gateway_fails`, which is new | A double payment at 8 of its 12 moments, after a fault of over 6 s (it was 10), or later than 3 s after the fault (it was 10) | None is on record, nor whether it had failed | weaker, with no reason given: put it back |
+| `0393a032` | The two tests of `shared_checks.rs`, which are new | A delivery amid a flood takes 8 checks' time, not 5. The other test has 128 servers of 8 slots, not 32 of 32, and longer merges, and may make 192 offers, not 128. Its limit on the peak is the same | The delivery waits for the check of the final proof too, and the flood's own take over 20. The number of offers is only a precondition | weaker, with a real reason. To be as strict, time a leaf that ends no batch against 5 |
+| `f751e9bb` | The unit tests of the worker's checker | Nothing. No assertion changed | Checks now wait for turns | as strict |
+| `d58d8f11` | The test of a fleet's sizes in `tiers.rs` | Nothing. It also checks `single_slots` | That field is new | stricter |
+| `f61bc06e` | The fuzzer's record of the rules | Another behaviour under version 9 | The market's behaviour changed, and version 9 is not released | as strict |
+| `7b814249` | The scripts `new_job_overtakes_the_debt`, `long_job_takes_the_debts_slot` and `drained_daemon_works_on` are deleted | Nothing more. `debts_first.rs` stages the first two with the shipped time to make good. `farm_books.rs` and `stops.rs` have both drains | Their bugs have tests in CI | as strict |
+| `7b814249` | The scripts `restart_before_the_gpu` and `late_driver_ends_the_prover` are deleted | A daemon that waits for its GPU and is announced, but then proves nothing, or loses the lease of its earlier run | The test of a late GPU shows the cause | weaker, with a real reason. To be as strict, have that test's daemon hold a lease before it restarts, and win it |
+| `eb4c8af1` | The scripts `self_test_outlasts_the_lease`, `slow_job_is_cut_until_slashed` and `leaving_in_parts` are deleted | Nothing more. `second_tries.rs` and `endless_job.rs` require no slash, and the CLI's `prover.rs` has both ways of leaving | Their bugs have tests in CI | as strict |
+| `eb4c8af1` | The script `hungry_program_starves_a_span` is deleted | A span that is slashed for a reason outside the device. `bonds_first.rs` checks only that its jobs get turns | The cause was in the device | weaker, with a real reason. To be as strict, run a daemon with a long leaf, a span and a failing program, and require no slash |
+| `eb4c8af1` | The scripts `broken_backend_blames_the_program` and `stuck_execution_is_never_mended` are deleted | A batch that is late, and a slash. `proves_a_program_despite` wants only finality within 600 s, and no sign of failing. Its backend fails, and never crashes as the script's did | Their causes have tests in CI | weaker, with a real reason. To be as strict, also require that the batch is on time and nothing is slashed, and add a crash |
+| `15ddff3c` | The script `abandoned_batch_keeps_servers_idle` is deleted | Nothing more. The scheduler's `standby.rs` allows no free slot, where the script allowed four | Its bug has a test in CI | stricter |
+| `38d868ab` | The scripts `check_ignores_the_price`, `deploy_after_the_rewind`, `key_in_a_bare_error`, `lost_witnesses_go_unnoticed`, `notice_runs_on_full_disks`, `liar_words_the_refusal` and `theft_behind_a_member_led_ahead` are deleted, with their scaffolding and the row of `wrap_storm orphan` | Nothing more of their bugs. Each has a test with the same trigger and outcome. Those of the key, the notice, the refusal and the theft call the library, and not the command | Their bugs have tests in CI | as strict |
+| `38d868ab` | The script `liar_as_the_gateway` is deleted | False earnings in `prover status --since`. `answers/gateway.rs` checks the limit, the streams and `ledger export` | Both commands read leases by the same code | weaker, with a real reason. To be as strict, run that command too |
+| `38d868ab` | The script `carried_seals_exceed_max_proof_bytes` is deleted | A submission that is accepted though its quote is refused. The test asks only for quotes | Both go through the same check | weaker, with a real reason. To be as strict, submit 161 leaves, and deliver the root of 160 |
+| `38d868ab` | The script `underpriced_for_ever` is deleted | A command that never ends though every look fails. The test checks only the poster's looks | The cause was a look that succeeded | weaker, with a real reason. To be as strict, require status 5 of `wallet deposit` |
+| `38d868ab` | The script `copied_files_need_no_resume` is deleted | A restore after a crash that follows the last payment at once: the test first waits for two renewals of the seal. And a node that logs its doubt, but acknowledges a payment before `resume` | The test's new third kind of restore, into the same files, needs that wait | weaker, with a real reason. To be as strict, wait only for that kind, and require that a payment fails |
+| `38d868ab` | The script `revocation_that_does_nothing` is deleted | A `worker revoke` that never calls `tell_members`, since the test calls that itself. And connections that stay open from before, since each of its probes dials anew | The other members' refusal has a test in CI | weaker, with a real reason. To be as strict, run the command, and keep one connection. That the dead member's own workers still serve the name has no test |
