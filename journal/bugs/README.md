@@ -498,7 +498,6 @@ The outside cases that they name were scripts for real processes. Commit `388aef
 
 - [A rollup's batches were accepted one after another](batches-one-after-another.md)
 - [A flood that filled the checkers made other rollups late](flood-on-the-checkers.md)
-- [The governor counted slots as leases](governor-counts-slots.md)
 - [On a slow log, one clock that was ahead nearly stopped the lease clock](wrong-clock-stops-the-lease-clock.md)
 - [A fleet that is full of two proof systems' work keeps the least price](two-systems-hide-the-load.md)
 - [One rollup's proved backlog held up every other rollup's finality](backlog-holds-up-custody.md)

@@ -112,7 +112,8 @@ impl Timekeeper {
             self.replica.until_unbarred().await;
             let reading = self.read(clock, booted);
             let record = Record::Reading(self.identity.sign(reading));
-            if let Ok(Ok(_)) = self.log.commit_one(&record, Haste::Urgent).await {
+            if self.log.commit_one(&record, Haste::Urgent).await.is_ok_and(|it| it.response.is_ok())
+            {
                 return frontier::note_logged(&self.replica, reading.workload);
             }
             time::sleep(RETRY_PAUSE).await;

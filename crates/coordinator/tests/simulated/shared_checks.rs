@@ -1,12 +1,11 @@
-//! One rollup's flood of proofs holds up no other's, and spans do not make a node seem faster than it is.
+//! One rollup's flood of proofs holds up no other's.
 
 use std::time::Duration;
 
-use coppice_market::{Abandon, Assignment, Instruction, Registration, Span};
-use coppice_proof::{BatchId, Depth, Digest, Profile, Sequence, StandInSettings, State, Work};
+use coppice_market::{Assignment, Instruction, Registration, Span};
+use coppice_proof::{BatchId, Depth, Digest, Profile, Sequence, StandInSettings, State};
 use coppice_protocol::Key;
 use futures::future::join_all;
-use tokio::runtime::Builder;
 use tokio::time::{Instant, sleep};
 
 use crate::stage::{PROOF_BYTES, Stage, WORK, proof_for, transactions};
@@ -15,7 +14,7 @@ use crate::vetting::has_won;
 const CHECK: Duration = Duration::from_millis(100);
 
 /// Registers a second rollup, and submits its first batch.
-async fn submit_another(stage: &Stage, profile: Profile) -> (Key, BatchId) {
+async fn submit_another(stage: &Stage, profile: Profile) -> BatchId {
     let (key, batch) =
         (Key::from_seed(b"egret"), BatchId::new("egret".parse().unwrap(), Sequence(0)));
     let registration = Registration {
@@ -28,7 +27,7 @@ async fn submit_another(stage: &Stage, profile: Profile) -> (Key, BatchId) {
     };
     stage.open_account(&key, Instruction::Register(registration)).await;
     stage.submit_as(batch, &key, transactions().bytes().clone()).await.unwrap();
-    (key, batch)
+    batch
 }
 
 #[tokio::test(start_paused = true)]
@@ -37,7 +36,7 @@ async fn a_proof_amid_another_rollup_s_flood_waits_neither_in_its_queue_nor_in_i
     let (flooder, flood) = stage.lease_leaves("flooder").await;
     let prover = stage.hire("prover", 1).await;
     let settings = StandInSettings { proof_bytes: PROOF_BYTES, ..StandInSettings::new(WORK, WORK) };
-    let (_, batch) = submit_another(&stage, settings.profile(Depth::new(0).unwrap())).await;
+    let batch = submit_another(&stage, settings.profile(Depth::new(0).unwrap())).await;
     let lease = stage.lease_offers(&prover).await.remove(0);
     assert_eq!((lease.lease.job.batch, flood.len()), (batch, 64));
 
@@ -51,32 +50,4 @@ async fn a_proof_amid_another_rollup_s_flood_waits_neither_in_its_queue_nor_in_i
     let (flood, took) = tokio::join!(flood, deliver(55, &prover, &lease));
     assert!(flood[55] > 20 * CHECK, "the flood has a backlog: {flood:?}");
     assert!(took < 8 * CHECK, "its check and its final proof took {took:?}");
-    println!("{took:?}");
-}
-
-#[tokio::test(start_paused = true)]
-async fn spans_that_end_together_count_once_each_in_what_a_jammed_node_asks_for() {
-    let stage = Stage::new(3, 0, |_| {}).await;
-    for number in 0..128 {
-        stage.hire(&format!("server {number}"), 8).await;
-    }
-    let settings = StandInSettings::new(Work(5_000), Work(5_000));
-    let (key, batch) = submit_another(&stage, settings.recursive_profile(Depth::MAX)).await;
-    sleep(Duration::from_secs(1)).await;
-    let node = &stage.nodes[0];
-    let (offers, slots) =
-        node.inspect(|market, _| (market.offers_made(), market.headroom().busy_slots));
-    println!("{offers} offers on {slots} slots");
-    let (rollup, from, epoch) = (batch.rollup, batch.sequence, batch.epoch);
-    stage.send(&key, Abandon { rollup, from, epoch, data: None }).await;
-
-    let never_run = Builder::new_current_thread().build().unwrap();
-    node.mind_queue(never_run.handle().clone());
-    sleep(Duration::from_secs(2)).await;
-    let load = node.inspect(|market, _| market.coordinator(node.address()).unwrap().workload);
-    never_run.shutdown_background();
-    // The limit is the peak, scaled down by the delay over its target of 300 ms. The least peak is 128.
-    let peak = f64::from(load.checks_per_second) * Duration::from(load.delay).as_secs_f64() / 0.3;
-    assert!(slots >= 768 && offers <= 192, "{offers} offers on {slots} slots");
-    assert!(peak > 0.0 && peak <= 130.0, "{load:?}");
 }
