@@ -362,7 +362,7 @@ impl Stage {
         SignedRequest::new(key, self.nodes[0].genesis().id(), key.address(), action)
     }
 
-    async fn send(&self, key: &Key, action: impl Into<Action>) {
+    pub(crate) async fn send(&self, key: &Key, action: impl Into<Action>) {
         self.nodes[0].writes.send(self.sign(key, action)).await.unwrap();
     }
 

@@ -251,7 +251,10 @@ mod tests {
         };
         let neighbour = async {
             tokio::time::sleep(LIMIT / 2).await;
-            tokio::time::timeout(3 * LIMIT, check("light")).await.expect("it passes the backlog");
+            tokio::time::timeout(3 * LIMIT, check("light"))
+                .await
+                .expect("it passes the backlog")
+                .unwrap();
             assert!(checker.load(None).backlog >= 3 * LIMIT);
         };
         futures::join!(futures::future::join_all((0..20).map(|_| check("heavy"))), neighbour);
