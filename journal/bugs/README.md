@@ -93,6 +93,7 @@ The outside cases that they name were scripts for real processes. Commit `388aef
 
 ## Wrong answers
 
+- [Stake that left in parts was locked again, or staked again](leaving-in-parts.md)
 - [`rollup deploy --from N` pins an orphan if the rollup rewinds meanwhile](deploy-during-a-rewind.md)
 - [A provider's error with no envelope shows the URL's key](key-in-a-bare-error.md)
 - [Thieves who lead the honest member ahead raise no alarm of a false sheet](theft-behind-a-member-led-ahead.md)
@@ -180,6 +181,7 @@ The outside cases that they name were scripts for real processes. Commit `388aef
 - [`WatchTree` failed when an offer ended without a record](tree-stream-lost-an-offer.md)
 - [Equal transfers all print "Paid", and only some are paid](equal-transfers.md)
 - ["Refused; nothing changed", and then it applies](refused-then-applied.md)
+- [A request that was sent once was refused, and applied](refused-by-its-gateway.md)
 - [Following the advice after status 5 pays twice](wrong-nonce-advice.md)
 - [An order applies twice if a clone of the signer goes between](clone-forgets-order.md)
 - [A transfer that has paid exits with 5, and gives no nonce](paid-but-status-5.md)
@@ -224,6 +226,7 @@ The outside cases that they name were scripts for real processes. Commit `388aef
 
 ## Crashes, hangs, and resources that anybody could use up
 
+- [Widening a job that had left its queue would stop every coordinator](widening-underflows.md)
 - [Stray errors kept deposits from being credited](stray-errors-stop-deposits.md)
 - [With every history store out, a number that is used again needs its epoch](store-outage-stops-a-replacement.md)
 - [A command whose sends are all refused as underpriced waits for ever](underpriced-for-ever.md)
@@ -285,6 +288,7 @@ The outside cases that they name were scripts for real processes. Commit `388aef
 - [Sound batches failed as too large for the log](group-too-long-for-the-log.md)
 - [A revoked worker was still served, and a restore revived it](revoked-worker-still-served.md)
 - [A node on a thin line never finished its repair](repair-on-a-thin-line.md)
+- [Sound nodes said that they were repairing](sound-nodes-repairing.md)
 - [Restarts of workers filled every coordinator's own disk](absent-worker-fills-the-disk.md)
 - [A stalled cache disk kept a daemon from proving](stalled-cache-idles-daemon.md)
 - [A daemon that was upgraded before its network got none of the new jobs](capabilities-lost-in-upgrade.md)
@@ -396,7 +400,9 @@ The outside cases that they name were scripts for real processes. Commit `388aef
 
 ## Slashes
 
-- [A daemon claims a long job while it owes a short one](long-job-takes-the-debt-s-slot.md)
+- [A daemon claimed a long job while it owed a short one](long-job-takes-the-debt-s-slot.md)
+- [A drained daemon went back to work](drained-daemon-works-on.md)
+- [A daemon that started before its GPU stayed down](daemon-starts-before-its-gpu.md)
 - [A self-test repeats a long leaf while a short lease runs out](self-test-outlasts-the-lease.md)
 - [A daemon cancels a slow job twice, and is slashed, though it had twice the time that it needed](slow-job-is-cut-until-slashed.md)
 - [One rollup's program runs out of memory, and a daemon is slashed for another's span](hungry-program-starves-a-span.md)
@@ -496,7 +502,11 @@ The outside cases that they name were scripts for real processes. Commit `388aef
 
 ## Late batches
 
+- [A block's bytes waited behind every other rollup's proofs](tight-bytes-wait-behind-proofs.md)
 - [A rollup's batches were accepted one after another](batches-one-after-another.md)
+- [A backlog broke rows up, and that kept the backlog](backlog-breaks-rows.md)
+- [A batch that was abandoned at once kept an eighth of the fleet idle](unproved-batch-kept-servers-idle.md)
+- [Beside a backlog, a block fell into dozens of leases](blocks-fell-apart-in-a-backlog.md)
 - [A flood that filled the checkers made other rollups late](flood-on-the-checkers.md)
 - [On a slow log, one clock that was ahead nearly stopped the lease clock](wrong-clock-stops-the-lease-clock.md)
 - [A fleet that is full of two proof systems' work keeps the least price](two-systems-hide-the-load.md)

@@ -14,14 +14,16 @@ use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::Relaxed};
 use std::time::Duration;
 
 use coppice_client::{Error, Refill, Signer};
-use coppice_market::{Amount, Conditions, ProverView, RefusalCode, Standing};
+use coppice_market::{AccountView, Amount, Conditions, ProverView, RefusalCode, Standing};
 use coppice_proof::{StandIn, SystemName};
+use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
 use crate::retry::until_answered;
-use crate::{Config, DaemonError, Executor};
+use crate::stake_target::StakeTarget;
+use crate::{Config, Daemon, DaemonError, Executor};
 
 /// How often a prover that is short of its stake target looks for money that was sent to it, and
 /// one machine of a farm for slashes of the others.
@@ -45,6 +47,7 @@ pub(crate) struct StakeCap {
 pub(crate) struct Upkeep {
     signer: Signer,
     config: Config,
+    stake_target: Mutex<Option<StakeTarget>>,
     stake_cap: Option<StakeCap>,
     executor: Arc<dyn Executor>,
     /// How many of its slots are to be announced.
@@ -66,7 +69,19 @@ impl Upkeep {
     pub(crate) fn new(signer: Signer, config: Config, executor: Arc<dyn Executor>) -> Self {
         let (doubt, income, neglect, had_name) = Default::default();
         let slots = AtomicU32::new(config.slots);
-        Self { signer, config, stake_cap: None, executor, slots, doubt, income, neglect, had_name }
+        let stake_target = Mutex::new(config.stake_target.map(StakeTarget::new));
+        Self {
+            signer,
+            config,
+            stake_target,
+            stake_cap: None,
+            executor,
+            slots,
+            doubt,
+            income,
+            neglect,
+            had_name,
+        }
     }
 
     pub(crate) fn with_stake_cap(self, stake_cap: Option<StakeCap>) -> Self {
@@ -115,11 +130,18 @@ impl Upkeep {
             && (view.instance != 0 || view.slots > 0)
     }
 
-    /// Runs until the network refuses something, or the name is taken.
-    pub(crate) async fn run(&self) -> DaemonError {
+    /// How this process ends if the `view` is true. The word that stops it also says why, since a later
+    /// question may get no answer.
+    fn ending(&self, view: &ProverView) -> Option<Result<(), DaemonError>> {
+        let is_drained = view.instance == Daemon::DRAINED;
+        self.is_superseded(view).then(|| is_drained.then_some(()).ok_or(DaemonError::NameTaken))
+    }
+
+    /// Runs until the machine is drained, or else until the network refuses something or the name is taken.
+    pub(crate) async fn run(&self) -> Result<(), DaemonError> {
         tokio::select! {
             biased;
-            error = self.keep_fit() => error,
+            ended = self.keep_fit() => ended,
             never = self.check_up() => match never {},
         }
     }
@@ -157,7 +179,7 @@ impl Upkeep {
     }
 
     /// The first look waits to be asked for, so that the work stream is open before any offer is made.
-    async fn keep_fit(&self) -> DaemonError {
+    async fn keep_fit(&self) -> Result<(), DaemonError> {
         let (mut short, mut systems) = (false, self.executor.systems());
         let shares_stake = self.signer.machine().machine.and(self.config.stake_target).is_some();
         loop {
@@ -179,22 +201,22 @@ impl Upkeep {
                 Ok(Some(shortfall)) => short = shortfall > Amount::ZERO,
                 // One coordinator's word must not stop a prover.
                 Ok(None) => {
-                    match self.signer.client().machine_according_to(2, self.signer.machine()).await
-                    {
-                        Some(views) if views.iter().all(|view| self.is_superseded(view)) => {
-                            return DaemonError::NameTaken;
-                        }
-                        _ => {
-                            self.signer.client().move_on();
-                            short = true;
-                        }
+                    let (client, machine) = (self.signer.client(), self.signer.machine());
+                    let views = client.machine_according_to(2, machine).await.unwrap_or_default();
+                    let endings = views.iter().map(|view| self.ending(view));
+                    let agreed =
+                        endings.reduce(|one, other| one.filter(|it| other.as_ref() == Some(it)));
+                    if let Some(Some(ending)) = agreed {
+                        return ending;
                     }
+                    client.move_on();
+                    short = true;
                 }
                 Err(error) if error.is(RefusalCode::OutOfSpace) => {
                     tracing::warn!(%error, "will try again");
                     short = true;
                 }
-                Err(refusal) => return refusal.into(),
+                Err(refusal) => return Err(refusal.into()),
             }
         }
     }
@@ -317,7 +339,21 @@ impl Upkeep {
 
     /// Returns how much stake is still missing.
     async fn top_up(&self) -> Result<Amount, Error> {
-        let Some(target) = self.config.stake_target else { return Ok(Amount::ZERO) };
+        let Some(before) = *self.stake_target.lock() else { return Ok(Amount::ZERO) };
+        let (client, account) = (self.signer.client(), self.signer.account());
+        let amounts = |it: AccountView| (it.stake, it.unbonding);
+        let mut seen = amounts(client.account(account).await?);
+        // One coordinator's word must not starve a prover of its stake.
+        if before.after(seen).present < before.present {
+            seen = client.agreed_account(account, amounts).await?;
+        }
+        let target = self.stake_target.lock().insert(before.after(seen)).present;
+        if target < before.present {
+            tracing::info!(%target, "its owner has unbonded stake, which is not staked again");
+        }
+        if seen.0 >= target {
+            return Ok(Amount::ZERO);
+        }
         let cap = self.stake_cap.as_ref().filter(|cap| !cap.lifted.is_cancelled());
         let most = cap.map_or(target, |cap| cap.most);
         let Refill { staked, shortfall } = self.signer.refill_stake_at_most(target, most).await?;
