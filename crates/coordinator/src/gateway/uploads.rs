@@ -191,28 +191,26 @@ impl Writes {
         {
             return Ok(receipt);
         }
-        if self.replica.is_early(&case.request).await
-            && let Some(receipt) = Box::pin(self.vet_early(&case, &turn)).await?
-        {
-            return Ok(receipt);
+        if self.replica.is_early(&case.request).await {
+            return Box::pin(self.vet_early(case, turn)).await;
         }
         self.vet_until_answered(case, turn).await
     }
 
     /// An early batch may find no room for its votes, or overtake the one ahead on the way to the log. It then
     /// goes round again in its turn, when the others have its bytes.
-    async fn vet_early(
-        &self,
-        case: &Arc<Case>,
-        turn: &Arc<Turn>,
-    ) -> Result<Option<Receipt>, ApiError> {
-        if let Ruling::Applied(Ok(receipt)) = self.queues.vet(case.clone(), 0, turn.clone()).await?
-        {
-            return Ok(Some(receipt));
-        }
+    async fn vet_early(&self, case: Arc<Case>, turn: Arc<Turn>) -> Result<Receipt, ApiError> {
+        let has_copies = match self.queues.vet(case.clone(), 0, turn.clone()).await? {
+            Ruling::Applied { outcome: Ok(receipt), .. } => return Ok(receipt),
+            ruling => matches!(ruling, Ruling::Applied { has_copies: true, .. }),
+        };
         tracing::debug!("an early batch waits for its turn");
         self.replica.until_its_turn(&case.request).await;
-        self.screen(&case.request).await
+        let answer = match self.screen(&case.request).await.transpose() {
+            Some(answer) => answer,
+            None => self.vet_until_answered(case, turn).await,
+        };
+        unless_in_doubt(answer, has_copies)
     }
 
     /// Verdicts that the market will not count have gone stale, or come from a coordinator that is
