@@ -508,7 +508,6 @@ The outside cases that they name were scripts for real processes. Commit `388aef
 - [A batch that was abandoned at once kept an eighth of the fleet idle](unproved-batch-kept-servers-idle.md)
 - [Beside a backlog, a block fell into dozens of leases](blocks-fell-apart-in-a-backlog.md)
 - [A flood that filled the checkers made other rollups late](flood-on-the-checkers.md)
-- [The governor counted slots as leases](governor-counts-slots.md)
 - [On a slow log, one clock that was ahead nearly stopped the lease clock](wrong-clock-stops-the-lease-clock.md)
 - [A fleet that is full of two proof systems' work keeps the least price](two-systems-hide-the-load.md)
 - [One rollup's proved backlog held up every other rollup's finality](backlog-holds-up-custody.md)
