@@ -76,3 +76,8 @@ In that long run only 449 of 18,215 batches are late, nothing is refused, and ex
 - **That an ageing batch can keep time to lose its rows.** Seed 45 said so, and seed 104 did not. Only a rollup's own queue lifts that rule, since anybody can make a backlog for others.
 - **That spans must keep no room at all.** Leaving the room of as many single jobs gave the very same run.
 - **That homes broke rows because they were dealt too many.** A batch was passed over whenever no server was idle, so the rest of its dealt row waited for servers, which took it in pieces.
+
+## Short windows in a small fleet
+
+At first `late/short-window-just-started.toml` had 13 to 16 late batches on each of eight seeds. Its window has 11 leaves' time, so we infer that its only rows were wide ones, which waste the little room that long jobs leave it.
+A small fleet is now crowded only for a batch whose window has time for rows of four waves, and then none is late. More headroom, full room for spans, and no rows for long leaves each changed nothing.

@@ -51,7 +51,9 @@ fn is_fleet_crowded(forecast: Forecast<'_>, shares: &Shares, batch: &Batch) -> b
         return has_queue || busy > (busy + free) * CROWDED_FROM && shares.iter().nth(1).is_some();
     }
     // A long span delays nothing where the rollup's part of the fleet takes several waves anyway.
+    // But a short window has time only for rows on many slots, which idle during the merges.
     has_queue
+        && batch.mean_leaf.scaled(MOST_WAVES * ROWS_PER_WINDOW, 1) <= batch.window
         && forecast.rollup.waiting_jobs * shares.waiting_rollups() as u64 > forecast.fleet.slots()
 }
 
