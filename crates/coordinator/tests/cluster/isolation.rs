@@ -12,7 +12,10 @@ async fn a_node_left_alone_fails_its_reads_and_ends_its_streams() {
         CoordinatorClient::connect(cluster.cleartext_urls()[survivor].clone()).await.unwrap();
     let query: proto::LedgerQuery = LedgerQuery::default().to_wire();
     // A slow sync can take any node out of service for a moment.
-    let follow = async || node.follow_ledger(query.clone()).await.ok();
+    let follow = async || match node.follow_ledger(query.clone()).await.map_err(ApiError::from) {
+        Err(error) if error.is(ErrorCode::Unavailable) => None,
+        answer => Some(answer.unwrap()),
+    };
     let mut ledger = eventually("a stream of the ledger", follow).await.into_inner();
 
     let others = [1, 2].map(|offset| (survivor + offset) % 3);

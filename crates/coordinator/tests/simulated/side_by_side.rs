@@ -79,7 +79,7 @@ async fn a_rollup_that_is_behind_has_a_batch_accepted_every_three_round_trips() 
     let (stage, operator) = operator_with_backlog(100).await;
     let (before, began, batches) = (balance(&stage), Instant::now(), batches(60));
     let answers = submit((&stage, &operator), 0, &batches).await;
-    assert_round_trips(began, Instant::now(), 180.0);
+    assert_round_trips(began, Instant::now(), 170.0);
     let admissions = Vec::from_iter(answers.into_iter().map(Result::unwrap));
 
     let repeats = submit((&stage, &operator), 0, &batches).await;
@@ -89,16 +89,16 @@ async fn a_rollup_that_is_behind_has_a_batch_accepted_every_three_round_trips() 
 
 #[tokio::test(start_paused = true)]
 async fn they_are_paid_once_whenever_the_leader_or_the_gateway_fails() {
-    for (moment, manner) in (0..4).zip([Manner::CutOff, Manner::Frozen].into_iter().cycle()) {
+    for (moment, manner) in (0..12).zip([Manner::CutOff, Manner::Frozen].into_iter().cycle()) {
         let (stage, operator) = operator_with_backlog(100).await;
         let (before, batches) = (balance(&stage), batches(12));
         let fail = async {
             let nodes = [0, 1].map(|step| (stage.leader() + step) % stage.nodes.len());
-            sleep(Duration::from_millis(300 + 390 * moment)).await;
+            sleep(Duration::from_millis(300 + 130 * moment)).await;
             nodes.iter().for_each(|&node| stage.behave(node, manner));
-            sleep(Duration::from_secs(6)).await;
+            sleep(Duration::from_secs(10)).await;
             nodes.iter().for_each(|&node| stage.behave(node, Manner::Sound));
-            sleep(Duration::from_secs(3)).await;
+            sleep(Duration::from_secs(10)).await;
         };
         let (answers, ()) = tokio::join!(submit((&stage, &operator), 0, &batches), fail);
         let admissions = Vec::from_iter(answers.into_iter().map(Result::unwrap));
