@@ -15,7 +15,7 @@ use crate::error::DaemonError;
 use crate::input_cache::InputCache;
 use crate::risk_policy::RiskPolicy;
 use crate::session::Session;
-use crate::upkeep::{StakeCap, Upkeep};
+use crate::upkeep::{self, StakeCap, Upkeep};
 use crate::{Caution, Executor, Observer};
 
 /// How long after a stop offers are taken at most. A farewell across continents takes less.
@@ -39,7 +39,7 @@ impl Daemon {
     pub const STOP_PATIENCE: Duration = Duration::from_secs(20);
 
     /// The [instance](coppice_market::Announcement::instance) that takes a name only to stop its daemon.
-    pub const DRAINED: u64 = u64::MAX;
+    pub const DRAINED: u64 = upkeep::DRAINED;
 
     /// A daemon that works for `signer`'s account, with its own key or its hot key. Daemons
     /// that share an account each need a name: see [`Signer::on_machine`].

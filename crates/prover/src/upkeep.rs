@@ -23,8 +23,10 @@ use tokio_util::sync::CancellationToken;
 
 use crate::retry::until_answered;
 use crate::stake_target::StakeTarget;
-use crate::{Config, Daemon, DaemonError, Executor};
+use crate::{Config, DaemonError, Executor};
 
+/// The instance that takes a name only to stop its daemon.
+pub(crate) const DRAINED: u64 = u64::MAX;
 /// How often a prover that is short of its stake target looks for money that was sent to it, and
 /// one machine of a farm for slashes of the others.
 const FUNDS_INTERVAL: Duration = Duration::from_secs(10);
@@ -133,7 +135,7 @@ impl Upkeep {
     /// How this process ends if the `view` is true. The word that stops it also says why, since a later
     /// question may get no answer.
     fn ending(&self, view: &ProverView) -> Option<Result<(), DaemonError>> {
-        let is_drained = view.instance == Daemon::DRAINED;
+        let is_drained = view.instance == DRAINED;
         self.is_superseded(view).then(|| is_drained.then_some(()).ok_or(DaemonError::NameTaken))
     }
 
