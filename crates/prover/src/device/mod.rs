@@ -128,8 +128,16 @@ impl Device {
             })
     }
 
-    /// Waits until a backend is fit for work, and has room for the job. Its last turn must be over.
+    /// Waits until a backend is fit for work, and has room for the job.
     pub(crate) async fn turn(self: &Arc<Self>, ticket: &Ticket) -> Arc<Turn> {
+        // A thread whose work was cancelled keeps the job's last turn until it returns, and its end would end this one.
+        loop {
+            let changed = self.changed.notified();
+            if !self.has_turn(ticket) {
+                break;
+            }
+            changed.await;
+        }
         self.state.lock().waiting.insert(ticket.number, ticket.clone());
         let turn = Turn { device: Arc::clone(self), ticket: ticket.clone() };
         loop {
@@ -140,6 +148,10 @@ impl Device {
             }
             _ = timeout(OUTAGE_INTERVAL, changed).await;
         }
+    }
+
+    fn has_turn(&self, ticket: &Ticket) -> bool {
+        self.state.lock().so_far(ticket).is_some()
     }
 
     /// Learns that the job's time is over. If it is at work, its backend may be stuck.

@@ -64,10 +64,14 @@ pub struct Peers<D> {
     introduced: watch::Sender<BTreeSet<PeerName>>,
     connections: Mutex<Connections>,
     keeps_warm: AtomicBool,
+    warming: Arc<WarmingTurn>,
     budgets: Mutex<BTreeMap<Address, Weak<Budget>>>,
 }
 
 type Connections = BTreeMap<Source, [Option<Arc<Connection>>; Lane::COUNT]>;
+
+/// One connection is warmed at a time. BBR keeps the rate that it has measured, and beside others that is only a share of the line.
+type WarmingTurn = tokio::sync::Mutex<()>;
 
 /// Dials until it is dropped.
 struct Connection {
@@ -88,9 +92,18 @@ enum PeerCall {
 impl<D: Dial> Peers<D> {
     /// The connections of the worker called `own` run on `runtime`.
     pub fn new(own: PeerName, dialler: D, runtime: Handle) -> Arc<Peers<D>> {
-        let (introduced, connections, keeps_warm, budgets) = Default::default();
+        let (introduced, connections, keeps_warm, warming, budgets) = Default::default();
         let dialler = Arc::new(dialler);
-        Arc::new(Peers { own, dialler, runtime, introduced, connections, keeps_warm, budgets })
+        Arc::new(Peers {
+            own,
+            dialler,
+            runtime,
+            introduced,
+            connections,
+            keeps_warm,
+            warming,
+            budgets,
+        })
     }
 
     /// Whether `caller` is a worker of a member. A revoked worker is on nobody's list.
@@ -139,7 +152,8 @@ impl<D: Dial> Peers<D> {
     /// Each time that the connection is made, it is warmed for so many bytes.
     fn connect(&self, peer: &Source, warm_bytes: usize) -> Arc<Connection> {
         let (report, state) = watch::channel(None);
-        let task = keep_up(self.dialler.clone(), peer.clone(), warm_bytes, report);
+        let task =
+            keep_up(self.dialler.clone(), peer.clone(), (warm_bytes, self.warming.clone()), report);
         Arc::new(Connection { state, _task: AbortOnDropHandle::new(self.runtime.spawn(task)) })
     }
 
@@ -187,7 +201,7 @@ impl<D: Dial> Peers<D> {
 async fn keep_up<D: Dial>(
     dialler: Arc<D>,
     peer: Source,
-    warm_bytes: usize,
+    (warm_bytes, turn): (usize, Arc<WarmingTurn>),
     report: watch::Sender<Option<Option<Arc<Caller>>>>,
 ) {
     loop {
@@ -197,7 +211,7 @@ async fn keep_up<D: Dial>(
             welcome.ok_or_else(|| io::Error::other("it runs another version of Coppice"))?;
             let end = End::new();
             report.send_replace(Some(Some(end.caller.clone())));
-            let warming = warm(end.caller.clone(), warm_bytes);
+            let warming = warm(end.caller.clone(), warm_bytes, turn.clone());
             let _warming = D::HAS_SLOW_START.then(|| AbortOnDropHandle::new(tokio::spawn(warming)));
             Err::<(), _>(end.run(stream, NoServer { needs_echoes: D::HAS_SLOW_START }).await)
         };
@@ -211,11 +225,12 @@ async fn keep_up<D: Dial>(
 }
 
 /// Pulls come back over the same connection, and are fewer than pushes.
-async fn warm(caller: Arc<Caller>, most: usize) {
+async fn warm(caller: Arc<Caller>, most: usize, turn: Arc<WarmingTurn>) {
     let round = async |bytes: usize| {
         let call = PeerCall::Get(Blob { digest: Digest::ZERO, size: bytes as u64 / 4 });
         caller.call::<bool>(&call, vec![0; bytes].into()).await.map(drop)
     };
+    let _turn = turn.lock().await;
     tcp::warm(most, round).await;
 }
 
