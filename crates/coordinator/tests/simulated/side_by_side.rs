@@ -87,23 +87,35 @@ async fn a_rollup_that_is_behind_has_a_batch_accepted_every_three_round_trips() 
     assert_chained_and_paid_once(&admissions, before - balance(&stage));
 }
 
-#[tokio::test(start_paused = true)]
-async fn they_are_paid_once_whenever_the_leader_or_the_gateway_fails() {
-    for (moment, manner) in (0..12).zip([Manner::CutOff, Manner::Frozen].into_iter().cycle()) {
-        let (stage, operator) = operator_with_backlog(100).await;
-        let (before, batches) = (balance(&stage), batches(12));
-        let fail = async {
-            let nodes = [0, 1].map(|step| (stage.leader() + step) % stage.nodes.len());
-            sleep(Duration::from_millis(300 + 130 * moment)).await;
-            nodes.iter().for_each(|&node| stage.behave(node, manner));
-            sleep(Duration::from_secs(10)).await;
-            nodes.iter().for_each(|&node| stage.behave(node, Manner::Sound));
-            sleep(Duration::from_secs(10)).await;
-        };
-        let (answers, ()) = tokio::join!(submit((&stage, &operator), 0, &batches), fail);
-        let admissions = Vec::from_iter(answers.into_iter().map(Result::unwrap));
-        assert_chained_and_paid_once(&admissions, before - balance(&stage));
+async fn are_paid_once_if_two_fail_at(moment: u64) {
+    let manner = if moment.is_multiple_of(2) { Manner::CutOff } else { Manner::Frozen };
+    let (stage, operator) = operator_with_backlog(100).await;
+    let (before, batches) = (balance(&stage), batches(12));
+    let fail = async {
+        let nodes = [0, 1].map(|step| (stage.leader() + step) % stage.nodes.len());
+        sleep(Duration::from_millis(300 + 130 * moment)).await;
+        nodes.iter().for_each(|&node| stage.behave(node, manner));
+        sleep(Duration::from_secs(10)).await;
+        nodes.iter().for_each(|&node| stage.behave(node, Manner::Sound));
+        sleep(Duration::from_secs(10)).await;
+    };
+    let (answers, ()) = tokio::join!(submit((&stage, &operator), 0, &batches), fail);
+    let admissions = Vec::from_iter(answers.into_iter().map(Result::unwrap));
+    assert_chained_and_paid_once(&admissions, before - balance(&stage));
+}
+
+/// A stage runs until its test ends, so each moment has a test of its own.
+mod they_are_paid_once_whenever_the_leader_or_the_gateway_fails {
+    macro_rules! at_moments {
+        ($($name:ident $moment:literal)*) => {$(
+            #[tokio::test(start_paused = true)]
+            async fn $name() {
+                super::are_paid_once_if_two_fail_at($moment).await;
+            }
+        )*};
     }
+
+    at_moments!(at_0 0 at_1 1 at_2 2 at_3 3 at_4 4 at_5 5 at_6 6 at_7 7 at_8 8 at_9 9 at_10 10 at_11 11);
 }
 
 #[tokio::test(start_paused = true)]

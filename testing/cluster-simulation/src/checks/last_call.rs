@@ -80,7 +80,8 @@ impl LastCalls {
     fn note_deliveries(&mut self, world: &World) {
         for (number, node) in world.hosts().filter_map(|host| Some((host.number, host.node()?))) {
             self.network_time = node.inspect(|it, _| it.lease_time()).max(self.network_time);
-            for it in node.unlogged_requests().iter().filter(|it| it.kind == RequestKind::Delivery)
+            for (it, _) in
+                node.unlogged_requests().iter().filter(|(it, _)| it.kind == RequestKind::Delivery)
             {
                 self.held.entry((number, it.digest)).or_insert_with(|| Held {
                     lease: it.lease,

@@ -73,6 +73,8 @@ impl Inspector {
         let nodes: Vec<_> =
             world.hosts().filter_map(|host| Some((host.number, host.node()?))).collect();
         self.confirmations.inspect_failed(world);
+        let clocks = nodes.iter().map(|(_, node)| node.inspect(|market, _| market.lease_time()));
+        let latest = clocks.max().unwrap_or_default();
         for (number, node) in nodes {
             self.forks.inspect(world, number, &node).map_err(broke("one_history"))?;
             if let Err(evidence) = self.gates.inspect(&world.host(number), &node) {
@@ -83,7 +85,7 @@ impl Inspector {
             self.arrivals
                 .inspect_gaps(&world.host(number), &node)
                 .map_err(broke("gaps_are_told"))?;
-            let watermark = self.arrivals.inspect_frontier(&world.host(number), &node);
+            let watermark = self.arrivals.inspect_frontier(&world.host(number), &node, latest);
             watermark.map_err(broke("watermarks_are_true"))?;
             let copies = self.own_copies.inspect(world, &world.host(number), &node);
             copies.map_err(broke("keeps_its_copies"))?;

@@ -21,7 +21,7 @@ pub(super) async fn inflict(mut strike: Strike<'_>) {
         }
         for host in world.hosts() {
             let requests = host.node().map(|node| node.unlogged_requests()).unwrap_or_default();
-            for request in requests.iter().filter(|it| it.kind == RequestKind::Delivery) {
+            for (request, _) in requests.iter().filter(|(it, _)| it.kind == RequestKind::Delivery) {
                 let gateway = *gateways.entry(request.digest).or_insert(host.number);
                 if gateway != host.number {
                     break 'found gateway;
