@@ -233,6 +233,7 @@ The outside cases that they name were scripts for real processes. Commit `388aef
 - [`bridge relay` ended if its Ethereum node was down as it started](relay-starts-before-its-node.md)
 - [After a crash, `rollup serve` hid a batch that lacked its witnesses](lost-witnesses-unnoticed.md)
 - [A backend whose executions hang is never restarted](stuck-execution-never-mended.md)
+- [A cancelled execution ended the job's next turn, and the daemon panicked](turn-outlived-its-successor.md)
 - [On full disks every node stops, with open batches and ballast left](full-disks-stop-history.md)
 - [`resume` and `worker revoke` fail on a full disk on which the node would serve](resume-on-a-full-disk.md)
 - [After a rollback that root ran, the node could not read its history](rollback-by-root.md)
@@ -572,6 +573,7 @@ The outside cases that they name were scripts for real processes. Commit `388aef
 
 - [Six seeds failed by the simulation's own faults](six-seeds-and-their-checks.md)
 - [Three tests of whole clusters failed on a slow disk](tests-on-a-slow-disk.md)
+- [The simulation took a corrected date for a frontier that had passed its request](frontier-check-and-hindsight.md)
 - [A drill on a starved machine reports `fair_slashes`](starved-provers-in-a-drill.md)
 - [The outside checker blames a farm's stopped machine for an idle fleet](farm-on-an-idle-fleet.md)
 - [The history checker counted an excused lease as live](excused-lease-counted-as-live.md)

@@ -11,7 +11,7 @@ In that run, a test of one coordinator that restarts took over a minute.
 | Stalls of the disk of 2 to 12 s; syncs of up to 300 ms | All pass |
 | 32 tests on one core | No cluster ever serves. The first test then fails after two minutes, and it had failed within one |
 | Syncs of 0.4 s | All pass, and the two tests of restarts take up to four minutes |
-| Syncs of 1.7 s and 2.1 s | The second test fails: no batch is accepted within two minutes. The third was not seen to fail |
+| Syncs of 1.7 s and 2.1 s | The second test fails: no batch is accepted within two minutes. At 2.1 s the third fails alike |
 | Syncs of 1.8 s | The first test fails, twice of two times: its call for a stream gets `unavailable` |
 
 **Cause,** which is inferred from that. A node syncs about forty times a second, and 32 tests ran over a hundred nodes on one disk. Where that disk is slow, a sync waits behind the others for seconds.
