@@ -57,11 +57,11 @@ Each change to an existing test, judge or scenario since release 0.4.0 has a row
 | `eb4c8af1` | `unbonding_everything_warns_of_machines_in_service_and_a_repeat_says_what_has_happened` has a delay of an hour, not 2 s | Nothing. No assertion changed | On a slow machine its first part would be ready, and its second unbonding rightly refused, which [a new test](bugs/leaving-in-parts.md) checks | as strict |
 | `763775eb` | `in_a_late_batch_only_a_lease_on_a_proved_job_gets_time_to_make_good` is deleted | Nothing that is left. It tested the step `lease_states` of the migration from 0.3.0. The market's own rule has `a_lease_of_a_late_batch_has_its_whole_term_and_no_more` and `a_batch_that_goes_late_for_another_job_takes_no_time_from_a_proved_one` | That step went in the same commit, since 0.4.0 runs it | as strict |
 | `02304f0a` | The testbed runs at most 36 founders at once in one process | Clusters that fail when over a hundred nodes share one disk. No test's own limit, load or assertion changed | Three tests failed once, and [the cause is inferred](bugs/tests-on-a-slow-disk.md): their messages were lost, and the third never failed again. The contention was no planned fault | weaker, with a real reason. But that no batch is accepted with syncs of 1.7 s has no test and no known issue. To be as strict, stage slow syncs on purpose, with two of five dead |
-| `02304f0a` | `a_node_left_alone_fails_its_reads_and_ends_its_streams` repeats its call for a stream | A ready leader that refuses a stream, with any error, for up to two minutes. The survivor may by then be a follower, which is the easier case | A slow sync took the node out of service before the test's own fault | weaker, with a real reason. To be as strict, repeat only on `unavailable`, and choose the leader anew at each try |
+| `02304f0a` | `a_node_left_alone_fails_its_reads_and_ends_its_streams` repeats its call for a stream | A ready leader that refuses a stream, with any error, for up to two minutes. The survivor may by then be a follower, which is the easier case | A slow sync took the node out of service before the test's own fault | weaker, with a real reason. To be as strict, repeat only on `unavailable`, and choose the leader anew at each try. `26faca0e` does the first |
 | `2e646b93` | The simulator's model gives tight blobs their own lane, and vets them in groups of 6 MiB, not 16 | Every simulated block waits less. The figures of `[pushes]` are still those that were fitted with a shared lane | The product has both changes | weaker, with a real reason. To be as strict, fit the figures again on separate machines |
 | `d8bc0d45` | The drills' operator has several batches on their way through the SDK | Nothing that was checked. But any error of a batch behind another is left out of the history, and the batch is sent again, so no drill sees a false refusal of one | The SDK now sends batches side by side | as strict |
-| `bea5c3da` | `a_rollup_that_is_behind_has_a_batch_accepted_every_three_round_trips`, which is new | 180 round trips for 60 batches, not 140 | The first limit was [a wrong guess](side-by-side.md). It takes 2.6 for each, and took 7.3 before the fix | weaker, with a real reason. A limit of 165 would be closer |
-| `bea5c3da` | `they_are_paid_once_whenever_the_leader_or_the_gateway_fails`, which is new | A double payment at 8 of its 12 moments, after a fault of over 6 s (it was 10), or later than 3 s after the fault (it was 10) | None is on record, nor whether it had failed | weaker, with no reason given: put it back |
+| `bea5c3da` | `a_rollup_that_is_behind_has_a_batch_accepted_every_three_round_trips`, which is new | 180 round trips for 60 batches, not 140 | The first limit was [a wrong guess](side-by-side.md). It takes 2.6 for each, and took 7.3 before the fix | weaker, with a real reason. A limit of 165 would be closer. `26faca0e` makes it 170 |
+| `bea5c3da` | `they_are_paid_once_whenever_the_leader_or_the_gateway_fails`, which is new | A double payment at 8 of its 12 moments, after a fault of over 6 s (it was 10), or later than 3 s after the fault (it was 10) | None is on record, nor whether it had failed | weaker, with no reason given. `26faca0e` puts it all back |
 | `0393a032` | The two tests of `shared_checks.rs`, which are new | A delivery amid a flood takes 8 checks' time, not 5. The other test has 128 servers of 8 slots, not 32 of 32, and longer merges, and may make 192 offers, not 128. Its limit on the peak is the same | The delivery waits for the check of the final proof too, and the flood's own take over 20. The number of offers is only a precondition | weaker, with a real reason. To be as strict, time a leaf that ends no batch against 5 |
 | `f751e9bb` | The unit tests of the worker's checker | Nothing. No assertion changed | Checks now wait for turns | as strict |
 | `d58d8f11` | The test of a fleet's sizes in `tiers.rs` | Nothing. It also checks `single_slots` | That field is new | stricter |
@@ -78,3 +78,10 @@ Each change to an existing test, judge or scenario since release 0.4.0 has a row
 | `38d868ab` | The script `underpriced_for_ever` is deleted | A command that never ends though every look fails. The test checks only the poster's looks | The cause was a look that succeeded | weaker, with a real reason. To be as strict, require status 5 of `wallet deposit` |
 | `38d868ab` | The script `copied_files_need_no_resume` is deleted | A restore after a crash that follows the last payment at once: the test first waits for two renewals of the seal. And a node that logs its doubt, but acknowledges a payment before `resume` | The test's new third kind of restore, into the same files, needs that wait | weaker, with a real reason. To be as strict, wait only for that kind, and require that a payment fails |
 | `38d868ab` | The script `revocation_that_does_nothing` is deleted | A `worker revoke` that never calls `tell_members`, since the test calls that itself. And connections that stay open from before, since each of its probes dials anew | The other members' refusal has a test in CI | weaker, with a real reason. To be as strict, run the command, and keep one connection. That the dead member's own workers still serve the name has no test |
+| `26faca0e` | `a_node_left_alone_fails_its_reads_and_ends_its_streams` | Less: it repeats its call only on `unavailable`. The survivor may still be a follower by then | `02304f0a` repeated it on any error | stricter. To be as strict as at first, choose the leader anew at each try |
+| `26faca0e` | `a_rollup_that_is_behind_has_a_batch_accepted_every_three_round_trips` | Less: 170 round trips for 60 batches, not 180. The first limit was 140 | It takes about 156 | stricter |
+| `26faca0e` `42d50460` | `they_are_paid_once_whenever_the_leader_or_the_gateway_fails` | Less: it has all 12 moments again, with 10 s of fault and 10 s after it. Each moment is now a test, with the same manner and assertions | `bea5c3da` had cut it. In one test, each stage ran on beside the later ones | stricter, and as strict as at first |
+| `ad43232b` | The fuzzer's record of the rules | Another behaviour under version 9, for the same commands | The market's behaviour changed, and version 9 is not released | as strict |
+| `69afd3f7` | The script `wrap_storm` is deleted | Nothing more in CI, where no case ran it. Its `orphan` has the test `settle_fails_for_a_batch_that_the_contract_has_passed_over`. Its `storm`, run only by hand, has no equal among the rollup's tests: they kill the batcher, but no backend or runner, and freeze nothing | It had no row in the list of cases since `38d868ab`, and `storm` had none before that commit either | as strict |
+| `09527f5b` | The planted bugs `remote-worker-passes-forgery`, `remote-worker-spares-forgery` and `worker-failure-is-forgery`, and `rogue.patch` | Nothing more. Each is the same bug, for the same catchers. Only a line of the patch's context differs | Their code moved | as strict |
+| `42d50460` | The simulation's `watermarks_are_true` | A frontier that passes the node's own clock of when it was first seen to hold a request, up to the request's new date, and never beyond the furthest lease clock of that moment. So a node that was behind may move a date within that range without cause. For a node that was not behind, nothing more | Seed 180000018 failed, and the check was wrong: it took a stale clock for the time of arrival. `hindsight.rs` moves such a date on by design, lest a late request seem punctual, and `frontier.rs` never passes the date. A date later than the truth still fails, since the cap is the check's own | weaker, with a real reason. It is as strict about the true time of arrival. This rests on the code: the seed was not replayed for this reading, nor the planted bug `frontier-passes-arrival` |
