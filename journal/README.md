@@ -183,6 +183,7 @@ Many entries end with the exact rules and rare cases that the manual leaves out.
 - [The simulator's waits between workers](waits-between-workers.md)
 - [Tight bytes first](tight-bytes-first.md)
 - [Blocks that stay whole, and start early](early-blocks.md)
+- [The target on separate machines, with rows and the tight lane](full-size-after-rows.md)
 - [The baseline](baseline.md) · `3d69505`
 - [Overload must cost time, and not the leader](overload.md) · `f854b92`
 - [Throughput on one machine: 7,500 jobs a second, and what is in the way](throughput.md)

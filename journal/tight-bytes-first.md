@@ -38,7 +38,7 @@ Locating and gathering a prover's pushed inputs took 0.03 s, and 0.18 s at 90%, 
 A witness that is sent before its batch is accepted takes the lane only if its rollup could have a tight batch. Any operator can send early.
 A coordinator sends a worker of 0.4 the lane of proofs in place of the new one. Ballast is a `Get` with an attachment, which such a worker drops.
 
-**None of these has been timed by itself on the product.** On one machine, 20 servers on five shared cores were bound by the CPU. The simulator has the lane and the smaller groups, and nothing of the rest. Its blocks are still late, since its cost for a megabyte was fitted before warm connections and paired heartbeats.
+[Together they were run at full size](full-size-after-rows.md), and a worker has since warmed one connection at a time. **None has been timed by itself on the product.** On one machine, 20 servers on five shared cores were bound by the CPU. The simulator has the lane and the smaller groups, and nothing of the rest. Its blocks are still late, since its cost for a megabyte was fitted before warm connections and paired heartbeats.
 
 ## One heartbeat stalls BBR
 

@@ -234,6 +234,10 @@ The outside cases that they name were scripts for real processes. Commit `388aef
 - [After a crash, `rollup serve` hid a batch that lacked its witnesses](lost-witnesses-unnoticed.md)
 - [A backend whose executions hang is never restarted](stuck-execution-never-mended.md)
 - [A cancelled execution ended the job's next turn, and the daemon panicked](turn-outlived-its-successor.md)
+- [A backend that hangs in two proofs gets its honest daemon slashed twice](two-hung-jobs.md)
+- [Batches that were sent behind a conflicting one are accepted](batches-pass-a-failed-one.md)
+- [After a stalled disk and a power cut, every node takes its files for copies](stall-then-power-cut.md)
+- [A running daemon stakes again the second part that its owner unbonds](second-part-is-staked-again.md)
 - [On full disks every node stops, with open batches and ballast left](full-disks-stop-history.md)
 - [`resume` and `worker revoke` fail on a full disk on which the node would serve](resume-on-a-full-disk.md)
 - [After a rollback that root ran, the node could not read its history](rollback-by-root.md)
