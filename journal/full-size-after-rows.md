@@ -18,7 +18,7 @@ One run each, with a new seed, and with the outage from 200 s to 440 s. Each had
 | run | program | processors |
 |---|---|---|
 | Before | `1b7b00c7`, which times the hops and has no cure | with AVX-512 |
-| Middle | First versions of rows, standby, the lane and batches side by side: `b5db8d4e`, `10387cc7`, `6d300306` and `1ad04582` | with AVX-512 |
+| Middle | First versions of rows, standby, the lane and batches side by side: `b5db8d4e`, `10387cc7`, `26d16b23` and `1ad04582` | with AVX-512 |
 | Last | `26faca0e`, with one connection warmed at a time, as in `09527f5b` | without it for the provers and operators |
 
 ## The outage

@@ -13,7 +13,7 @@ async def main():
     L.daemon("farm", "--slots", 2)
     await L.serve()
     if not CONTROL:
-        say("first seal of 0:", old := await L.call("PUT", "/v1/batches/0", b"old a\nold b\n"))
+        say("first seal of 0:", await L.call("PUT", "/v1/batches/0", b"old a\nold b\n"))
     lines = []
     for n in range(4):
         lines.append(L.begin("PUT", f"/v1/batches/{n}" + "?max_fee=1" * (CONTROL and n == 0), f"new {n} a\nnew {n} b\n".encode()))

@@ -17,7 +17,7 @@ async def main():
     for count, name in enumerate(["heron", "tern"][: 1 + TRIGGER], 1):
         await asyncio.sleep(GAP * (count - 1))
         await L.submit(name, 1, JOB)
-        leases = await L.see(30, lambda: len(it := L.leases("farm")) == count and it, "the lease")
+        leases = await L.see(30, lambda count=count: len(it := L.leases("farm")) == count and it, "the lease")
         say("seconds left:", [L.seconds_left(it) for it in leases])
     await asyncio.sleep(1)
     L.fault("farm")
