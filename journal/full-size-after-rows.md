@@ -111,3 +111,16 @@ But from the wipe on `giant` was late with no job waiting: its batches took 113 
 - **One operator's uploads.** On the slower machine `giant`'s operator used 2.5 times the CPU, and sent 195 MB/s where it needs 256. The same program had sent 312 MB/s there minutes before. The SDK makes, hashes and signs a batch's witnesses on one task, which we infer is the limit. The open batches then filled their disk space, and new ones were refused for 30 s at a time. So the pace of catching up could not be measured.
 - **A block's upload and verdicts** take 1.0 s of its 1.8 s over the limit. In the middle run all three streams of blocks used one gateway, whose three workers pushed every copy. [Early leaves](early-blocks.md) are not built.
 - **The simulator** was fitted before these changes, and was not fitted again. It has blocks at 9.7 s in calm and about 12 s in the outage.
+
+## What it costs on one machine
+
+`coppice bench --seconds 8`, in leaves a second. Three runs in turn, on 32 quiet cores. The host was busy in the second run of `c7183bd3`.
+
+| | `c7183bd3` | `647c82e0` |
+|---|---|---|
+| Tiny proofs, `--slots 8` | 19,884, 17,736, 18,824 | 20,390, 20,484, 21,006 |
+| 250 kB | 9,490, 9,466, 9,192 | 9,538, 9,222, 9,462 |
+| 1.3 MB | 2,592, 2,728, 2,622 | **2,570, 2,526, 2,518** |
+| Tiny, `--no-spans` | 2,949, 1,285, 2,801 | 2,564, 2,892, 2,750 |
+
+At 1.3 MB every run is slower, by 4% at the median. That is not traced.
