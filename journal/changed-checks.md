@@ -85,3 +85,5 @@ Each change to an existing test, judge or scenario since release 0.4.0 has a row
 | `69afd3f7` | The script `wrap_storm` is deleted | Nothing more in CI, where no case ran it. Its `orphan` has the test `settle_fails_for_a_batch_that_the_contract_has_passed_over`. Its `storm`, run only by hand, has no equal among the rollup's tests: they kill the batcher, but no backend or runner, and freeze nothing | It had no row in the list of cases since `38d868ab`, and `storm` had none before that commit either | as strict |
 | `09527f5b` | The planted bugs `remote-worker-passes-forgery`, `remote-worker-spares-forgery` and `worker-failure-is-forgery`, and `rogue.patch` | Nothing more. Each is the same bug, for the same catchers. Only a line of the patch's context differs | Their code moved | as strict |
 | `42d50460` | The simulation's `watermarks_are_true` | A frontier that passes the node's own clock of when it was first seen to hold a request, up to the request's new date, and never beyond the furthest lease clock of that moment. So a node that was behind may move a date within that range without cause. For a node that was not behind, nothing more | Seed 180000018 failed, and the check was wrong: it took a stale clock for the time of arrival. `hindsight.rs` moves such a date on by design, lest a late request seem punctual, and `frontier.rs` never passes the date. A date later than the truth still fails, since the cap is the check's own | weaker, with a real reason. It is as strict about the true time of arrival. This rests on the code: the seed was not replayed for this reading, nor the planted bug `frontier-passes-arrival` |
+| `11290fad` | `spans_that_end_together_count_once_each_in_what_a_jammed_node_asks_for`, which was new, is deleted with the fix that it was for | The governor counting slots as leases, which is open and has no test | The test's batch got no spans, so it failed without showing the fault | not yet read |
+| `42fc775e` | The scripts `refused_and_applied_by_its_gateway` and `repairing_beside_a_silent_member` are deleted | A fault of either that shows only on real processes | Both held, once each, on the fixed program, and both bugs have tests | not yet read |
